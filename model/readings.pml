@@ -1,56 +1,115 @@
 /*
- * The readings of the clock that come with an election. It mirrors tenure.clockCheckedBefore.
+ * The readings of the clocks on which an owner may judge a deadline. It mirrors core/service/deadlines.go.
  *
- * A bet with a deadline waits at a replica, which stands, asks a voter for the time, and decides.
- * Its machine may freeze at any step, which stops both of its clocks, so one number stands for both.
- * The voter knows the true time, and stands for the rest of a majority. The tolerance is zero.
+ * A bet enters at the owner, or at a replica that forwards it with a reading of its own clock. It may then wait for anything,
+ * such as its debit or an election, and keeps the moment of its arrival. Any minority of the machines may freeze, together or
+ * apart, which stops their clocks. Every message may take any time. The tolerance is zero.
  */
 
+#define COPIES 2
 #include "sites.pml"
 
-#define NOT_AFTER 3
-#define END       7
+#define OWNER     0
+#define SENDER    2
+#define NOT_AFTER 1
+#define END       3
 #define NEVER     255
 
-byte time, clock;
-byte arrivedAt = NEVER, trulyArrivedAt; /* This and the times below are by the replica's clock. */
-byte stoodAt = NEVER;
-byte askedAt = NEVER;
-byte reading = NEVER;                   /* The voter's answer. It may take any time to arrive. */
+byte time, clock[VOTERS];
+byte faulty;                     /* Those that have ever been frozen. */
+byte enteredAt = NEVER;          /* By the true time. */
+byte forwardedAt = NEVER;        /* The reading that goes with the bet. */
+byte awake;                      /* The owner's Time.Awake, which the next two are by. */
+byte arrivedAt = NEVER, askedAt = NEVER;
+byte seenBy, agreeing;           /* Who agreed by the forward, and who by an answer. */
+byte answering = NEVER, reading; /* The answer that is on its way. */
 
 hidden byte no_late_bet_is_accepted;
 
-#ifdef NO_EARLIER_ARRIVAL
-#define WAITED_FOR_THE_ELECTION true
-#elif defined(NO_STRICTLY_EARLIER)
-#define WAITED_FOR_THE_ELECTION (arrivedAt <= stoodAt)
-#else
-#define WAITED_FOR_THE_ELECTION (arrivedAt < stoodAt)
-#endif
-
-#ifdef NO_LATER_QUESTION
-#define READ_SINCE_IT_STOOD true
-#else
-#define READ_SINCE_IT_STOOD (askedAt >= stoodAt)
-#endif
-
-#define CHECKED (stoodAt != NEVER && WAITED_FOR_THE_ELECTION && READ_SINCE_IT_STOOD && reading <= clock)
-
-inline accept() {
-	arrivedAt != NEVER && CHECKED && clock <= NOT_AFTER ->
-	printf("the bet is accepted at %d by the replica's clock\n", clock);
-	check(no_late_bet_is_accepted, trulyArrivedAt <= NOT_AFTER)
+inline tick(frozen) {
+	time < END && COUNT(faulty | (frozen)) <= COPIES ->
+	faulty = faulty | (frozen);
+	time++;
+	clock[0] = clock[0] + 1 - HAS(frozen, 0);
+	clock[1] = clock[1] + 1 - HAS(frozen, 1);
+	clock[2] = clock[2] + 1 - HAS(frozen, 2);
+	clock[3] = clock[3] + 1 - HAS(frozen, 3);
+	clock[4] = clock[4] + 1 - HAS(frozen, 4);
+	printf("time passes, but for the set %d\n", frozen)
 }
 
-active proctype replica() {
+#define freezeAlone(i)     tick(ONE(i))
+#define freezeWithOwner(i) tick(ONE(i) | ONE(OWNER))
+
+inline arrive() {
+#ifndef NO_NEW_MOMENT
+	awake++;
+#endif
+	arrivedAt = awake;
+	printf("the bet reaches the owner at %d\n", time)
+}
+
+#ifdef NO_READING_AFTER_THE_BET
+#define MAY_READ true
+#else
+#define MAY_READ (enteredAt != NEVER)
+#endif
+
+inline takeForward() {
+	enteredAt != NEVER && forwardedAt != NEVER && arrivedAt == NEVER ->
+	arrive();
+#ifdef NO_AGREEING_SENDER
+	seenBy = ONE(SENDER)
+#else
+	seenBy = (forwardedAt <= clock[OWNER] -> ONE(SENDER) : 0)
+#endif
+}
+
+inline answer(i) {
+	i != OWNER && askedAt != NEVER && answering == NEVER && !HAS(agreeing, i) ->
+	answering = i;
+	reading = clock[i];
+	printf("voter %d reads %d\n", i, reading)
+}
+
+inline takeAnswer() {
+	answering != NEVER ->
+	agreeing = agreeing | (reading <= clock[OWNER] -> ONE(answering) : 0);
+	answering = NEVER;
+	reading = 0
+}
+
+#ifdef NO_LATER_QUESTION
+#define READ_SINCE agreeing
+#else
+#define READ_SINCE (askedAt != NEVER && askedAt >= arrivedAt -> agreeing : 0)
+#endif
+
+#ifdef NO_MAJORITY
+#define CHECKED (seenBy != 0)
+#else
+#define CHECKED MAJORITY(ONE(OWNER) | seenBy | READ_SINCE)
+#endif
+
+inline accept() {
+	arrivedAt != NEVER && CHECKED && clock[OWNER] <= NOT_AFTER ->
+	printf("the bet is accepted at %d by the owner's clock\n", clock[OWNER]);
+	check(no_late_bet_is_accepted, enteredAt <= NOT_AFTER)
+}
+
+active proctype cluster() {
 end:
 	do
-	either(time < END -> time++; clock++)
-	either(time < END -> time++; printf("the machine is frozen for a tick\n"))
-	either(arrivedAt == NEVER -> arrivedAt = clock; trulyArrivedAt = time; printf("the bet arrives at %d\n", time))
-	either(stoodAt == NEVER -> stoodAt = clock; printf("the replica stands\n"))
-	either(askedAt == NEVER -> askedAt = clock; printf("it asks for the time\n"))
-	either(askedAt != NEVER && reading == NEVER -> reading = time; printf("the voter reads %d\n", time))
+	either(tick(0))
+	any_voter(freezeAlone)
+	any_voter(freezeWithOwner)
+	either(enteredAt == NEVER -> enteredAt = time; printf("the bet enters the cluster at %d\n", time))
+	either(enteredAt != NEVER && arrivedAt == NEVER -> arrive())
+	either(MAY_READ && forwardedAt == NEVER -> forwardedAt = clock[SENDER]; printf("the sender reads %d\n", forwardedAt))
+	either(takeForward())
+	either(askedAt == NEVER -> askedAt = awake; printf("the owner asks for the time\n"))
+	any_voter(answer)
+	either(takeAnswer())
 	either(accept())
 	od
 }

@@ -33,7 +33,8 @@ type Class struct {
 	Priority Priority
 	Reach    Reach
 	Vital    bool // It is the operator's means to stop a flood, so no flood keeps it out.
-	Timed    bool // It is a bet with a notAfter, and needs nothing more of an account. Its owner must check its clock first.
+	Timed    bool // It is a bet with a notAfter. Its owner must check its clock first.
+	Unpaid   bool // It is a funded bet that has yet to be debited.
 	Paid     bool // It is a bet that has been debited. To turn it away would leave its money held.
 }
 

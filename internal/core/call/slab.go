@@ -25,7 +25,7 @@ type Slab struct {
 	starts []uint32 // Where each begins.
 	stubs  []stub   // Empty if the calls wait at another replica.
 
-	hasDeposit, needsDebit bool
+	hasDeposit bool
 }
 
 // stub is the part of a call that stays at the node where it waits, when its request is passed on.
@@ -54,15 +54,11 @@ func (s *Slab) Len() int { return len(s.starts) }
 // HasDeposit reports whether Add was given a deposit.
 func (s *Slab) HasDeposit() bool { return s.hasDeposit }
 
-// NeedsDebit reports whether Add was given a funded bet that has yet to be paid for.
-func (s *Slab) NeedsDebit() bool { return s.needsDebit }
-
 // Add appends a call that is to be answered from this slab.
 func (s *Slab) Add(c *Call) {
 	s.AddRequest(&c.Request)
 	s.stubs = append(s.stubs, stub{c.Ticket, c.Progress})
 	s.hasDeposit = s.hasDeposit || c.Request.Op == schema.Deposit
-	s.needsDebit = s.needsDebit || c.Request.NeedsDebit()
 }
 
 // AddRequest appends a request whose call waits elsewhere. A slab takes either those or calls, and never both.

@@ -108,21 +108,15 @@ func TestARefAndItsStringsOutlastTheGrowthOfTheirSlab(t *testing.T) {
 	}
 }
 
-func TestASlabRemembersADepositAndAnUnpaidBet(t *testing.T) {
-	plain, unpaid := betCall(1), betCall(2)
-	unpaid.Request.Account = "north.ana"
-	paid := unpaid
-	paid.Request.Heard.Outcome = schema.Accepted
+func TestASlabRemembersADeposit(t *testing.T) {
+	bet := betCall(1)
 	deposit := Call{Request: schema.Request{Op: schema.Deposit, Key: schema.Key{Account: "north.ana", RequestID: "d", Tagged: schema.KindCashier}, Amount: 1}}
-	for _, c := range []struct {
-		call                   Call
-		hasDeposit, needsDebit bool
-	}{{plain, false, false}, {paid, false, false}, {unpaid, false, true}, {deposit, true, false}} {
+	for _, first := range []*Call{&bet, &deposit} {
 		var s Slab
-		s.Add(&c.call)
-		s.Add(&plain)
-		if s.HasDeposit() != c.hasDeposit || s.NeedsDebit() != c.needsDebit {
-			t.Errorf("after %+v, it has a deposit: %t, and needs a debit: %t", c.call.Request, s.HasDeposit(), s.NeedsDebit())
+		s.Add(first)
+		s.Add(&bet)
+		if s.HasDeposit() != (first == &deposit) {
+			t.Errorf("after %+v, it has a deposit: %t", first.Request, s.HasDeposit())
 		}
 	}
 }

@@ -55,7 +55,7 @@ type batch struct {
 // tripsOf returns the most round trips that one of a slab's writes takes, one after the other.
 func tripsOf(slab *call.Slab, op schema.Op) int {
 	switch {
-	case slab.NeedsDebit(), op == schema.Release, op == schema.PayOut, op == schema.ReversePayout:
+	case slab.Unpaid, op == schema.Release, op == schema.PayOut, op == schema.ReversePayout:
 		return mostTrips
 	case slab.Timed:
 		return 2

@@ -24,18 +24,20 @@ const (
 	kindAck
 	kindForward
 	kindRefusal
+	kindDatedForward
 )
 
 var newBody = [...]func() Body{
-	kindRenewal:     func() Body { return new(Renewal) },
-	kindNotice:      func() Body { return new(Notice) },
-	kindReport:      func() Body { return new(Report) },
-	kindVoteRequest: func() Body { return new(VoteRequest) },
-	kindVote:        func() Body { return new(Vote) },
-	kindAppend:      func() Body { return new(Append) },
-	kindAck:         func() Body { return new(Ack) },
-	kindForward:     func() Body { return new(Forward) },
-	kindRefusal:     func() Body { return new(Refusal) },
+	kindRenewal:      func() Body { return new(Renewal) },
+	kindNotice:       func() Body { return new(Notice) },
+	kindReport:       func() Body { return new(Report) },
+	kindVoteRequest:  func() Body { return new(VoteRequest) },
+	kindVote:         func() Body { return new(Vote) },
+	kindAppend:       func() Body { return new(Append) },
+	kindAck:          func() Body { return new(Ack) },
+	kindForward:      func() Body { return new(Forward) },
+	kindDatedForward: func() Body { return new(Forward) },
+	kindRefusal:      func() Body { return new(Refusal) },
 }
 
 // plainBody is any body but a Forward. It can be read from its bytes alone.
@@ -53,8 +55,12 @@ func AppendMessage(b []byte, m *Message) []byte {
 // ReadMessage decodes what AppendMessage wrote. The result points into r's buffer.
 func ReadMessage(r *wire.Reader, classOf Classifier) Message {
 	m := Message{Shard: topology.ShardID(r.UintUpTo(math.MaxUint16)), Epoch: topology.Epoch(r.Uint())}
-	m.Body = newBody[r.UintUpTo(uint64(len(newBody)-1))]()
+	kind := byte(r.UintUpTo(uint64(len(newBody) - 1)))
+	m.Body = newBody[kind]()
 	if forward, ok := m.Body.(*Forward); ok {
+		if kind == kindDatedForward {
+			forward.SentAt = schema.Micros(r.Word())
+		}
 		forward.read(r, classOf)
 	} else {
 		m.Body.(plainBody).read(r)
@@ -213,9 +219,17 @@ func (m *Ack) read(r *wire.Reader) {
 	m.Index, m.Base, m.Rejected, m.Hint = r.Uint(), shardlog.ReadPoint(r), r.Bool(), shardlog.ReadPoint(r)
 }
 
-func (*Forward) kind() byte { return kindForward }
+func (m *Forward) kind() byte {
+	if m.SentAt != 0 {
+		return kindDatedForward
+	}
+	return kindForward
+}
 
 func (m *Forward) append(b []byte) []byte {
+	if m.SentAt != 0 {
+		b = wire.Word(b, uint64(m.SentAt))
+	}
 	b = wire.Uint(wire.Uint(b, m.Applied), m.Len())
 	for _, slab := range m.Slabs {
 		b = append(b, slab.Encoded()...)

@@ -3,6 +3,7 @@ package message
 import (
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -155,7 +156,12 @@ const MaxForward = 1024
 type Forward struct {
 	Slabs   []*call.Slab // They hold at most MaxForward requests between them. The wire has only the requests.
 	Applied uint64       // The sender had applied this much, and found none of their keys.
+	// SentAt is the sender's wall clock, as it read it after it had all of the requests. It is zero if none has a notAfter.
+	SentAt schema.Micros
 }
+
+// DatedFrom is the first protocol in which a Forward may have a SentAt.
+const DatedFrom protocol.Version = 14
 
 // Len returns the number of requests.
 func (m *Forward) Len() (n int) {

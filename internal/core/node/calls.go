@@ -57,7 +57,7 @@ func (n *Node) route(slab *call.Slab, arrivedAt lease.Instant) {
 // submit gives a slab to this node's own replica.
 func (n *Node) submit(slab *call.Slab) {
 	r := n.replicas[slab.Slot]
-	r.turn.needsDebit = r.turn.needsDebit || slab.NeedsDebit()
+	r.turn.needsDebit = r.turn.needsDebit || slab.Unpaid
 	n.wake(r).Submit(n.now, slab)
 }
 

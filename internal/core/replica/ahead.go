@@ -23,7 +23,7 @@ import (
 // earlyBid is a bid for an epoch that the replica has yet to enter.
 type earlyBid struct {
 	epoch topology.Epoch
-	at    Time
+	at    lease.Instant
 	votes []castVote // Those that have come already.
 }
 
@@ -40,7 +40,7 @@ func (r *Replica) bidAhead() {
 		return
 	}
 	e.bidUpTo = max(e.bidUpTo, r.raft.epoch, r.group.newestEpoch()) + 1
-	e.early = &earlyBid{epoch: e.bidUpTo, at: r.now}
+	e.early = &earlyBid{epoch: e.bidUpTo, at: r.now.Mono}
 	request := &message.VoteRequest{End: r.log.end(), Length: r.cfg.earlyPromise()}
 	for _, voter := range r.group.members.Voters {
 		if voter != r.cfg.Self {
@@ -53,15 +53,15 @@ func (r *Replica) bidAhead() {
 
 // standsBy reports whether a campaign that begins now can be the one for which the replica has bid.
 func (b *earlyBid) standsBy(hope lease.Mandate, newest topology.Epoch, now lease.Instant) bool {
-	return b != nil && hope == lease.Majority && newest <= b.epoch && now.Since(b.at.Mono) <= 2*bidAheadBy
+	return b != nil && hope == lease.Majority && newest <= b.epoch && now.Since(b.at) <= 2*bidAheadBy
 }
 
 // resume makes the campaign that has just begun go on from an early bid. Its voters' promises may have begun as
 // early as that bid, and last no longer than it asked.
 func (e *election) resume(b *earlyBid) {
 	c := e.campaign
-	c.timeout += c.since.Since(b.at.Mono)
-	c.since, c.awakeAt = b.at.Mono, b.at.Awake
+	c.timeout += c.since.Since(b.at)
+	c.since = b.at
 	c.promise = min(c.promise, e.cfg.earlyPromise())
 	for _, v := range b.votes {
 		e.count(v) // They make no mandate without its own, which waits for the disk.

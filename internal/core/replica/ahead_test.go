@@ -53,20 +53,20 @@ func TestALeaseRunsFromTheEarlyBid(t *testing.T) {
 	r.want("what is left", r.tenure.lease.Left(r.now.Mono), r.cfg.earlyPromise()*9/10-bidAheadBy)
 }
 
-func TestOnlyReadingsSinceTheBidVouchForTheBetsThatWaited(t *testing.T) {
+func TestOnlyAMajoritysReadingsSinceTheBidVouchForTheBetsThatWaited(t *testing.T) {
 	r := newBiddingRig(t)
 	bidAt := r.now
 	r.getsVotes(2)
 	r.seekUntil(0)
 	r.sync()
-	read := func(after lease.Instant, voters ...topology.NodeID) lease.Instant {
+	read := func(after lease.Instant, voters ...topology.NodeID) bool {
 		for _, n := range voters {
 			r.node(n).Clock, r.node(n).ClockAt = lease.ReadWallClock(n, r.now.Wall.SinceUnixEpoch(), r.now.Mono, 0), r.now.Mono
 			r.node(n).ClockAfter = after
 		}
-		return r.View().ClockCheckedBefore()
+		return r.View().ClockCheckedAfter(0) >= bidAt.Awake
 	}
-	r.want("by earlier readings", read(bidAt.Awake-1, five...), 0)
-	r.want("by a minority's", read(bidAt.Awake, south2), 0)
-	r.want("by a majority's", read(bidAt.Awake, witness), bidAt.Mono)
+	r.want("by earlier readings", read(bidAt.Awake-1, five...), false)
+	r.want("by a minority's", read(bidAt.Awake, south2), false)
+	r.want("by a majority's", read(bidAt.Awake, witness), true)
 }

@@ -95,5 +95,8 @@ func (p Pacing) Steady() bool {
 // Follows returns the owner that the replica follows, or zero.
 func (p Pacing) Follows() topology.NodeID { return p.r.following.owner }
 
+// Members returns the shard's members, as the replica knows them. The caller must not change them.
+func (p Pacing) Members() quorum.Members { return p.r.group.members }
+
 // Watch says that a feed is waiting for the replica's next records. For a while it then asks to hear of each release promptly.
 func (p Pacing) Watch() { p.r.following.watch() }

@@ -53,7 +53,6 @@ func newElection(cfg *Config, now lease.Instant) *election {
 
 type campaign struct {
 	since      lease.Instant
-	awakeAt    lease.Instant // The same moment, by Time.Awake.
 	timeout    time.Duration
 	promise    time.Duration // What it asks of each voter.
 	electorate lease.Electorate

@@ -418,18 +418,25 @@ func (g *group) decisionTime() (now schema.Micros, agreed bool) {
 }
 
 // clockCheckedAfter returns the latest moment, by Time.Awake, such that readings taken after it
-// make a majority that agrees with this node's wall clock.
-func (g *group) clockCheckedAfter() lease.Instant {
+// make a majority that agrees with this node's wall clock. seenBy, unless it is zero, needs none.
+func (g *group) clockCheckedAfter(seenBy topology.NodeID) lease.Instant {
 	clocks := g.wallClocks(g.cfg.Lease)
 	return quorum.Agreed(g.members, func(n topology.NodeID) lease.Instant {
 		switch {
-		case n == g.cfg.Self:
+		case n == g.cfg.Self, n == seenBy:
 			return g.now.Awake
 		case clocks.Agree(g.cfg.Self, n):
 			return g.node(n).ClockAfter
 		}
 		return 0
 	})
+}
+
+// clockAgrees reports whether a reading that has just come from a peer agrees with this node's wall clock. Nobody knows
+// how long it took to come, so it is allowed the delay of the peer's last reading, and one that took longer disagrees.
+func (g *group) clockAgrees(peer topology.NodeID, wall schema.Micros) bool {
+	own := lease.ReadWallClock(g.self.node, g.now.Wall.SinceUnixEpoch(), g.now.Mono, 0)
+	return own.Agrees(lease.ReadWallClock(peer, wall.SinceUnixEpoch(), g.now.Mono, g.node(peer).Clock.Delay))
 }
 
 // clockAgreedLately reports whether a bet should wait for new readings. It allows for older ones than a decision does,

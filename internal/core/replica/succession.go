@@ -117,7 +117,6 @@ func (r *Replica) canvass(hope lease.Mandate) {
 	r.election.noteDistance(r.group.distanceToElect())
 	voters := max(r.group.syncToAwait(hope, r.log.end()), r.group.slowSyncOfMajority())
 	c := r.election.begin(r.now.Mono, r.group.members, hope, r.group.node(r.cfg.Self).LastSync+voters)
-	c.awakeAt = r.now.Awake
 	r.out.event(EventStood, "with its log at %d", r.log.last)
 
 	r.saver.sendWhenSynced(r.cfg.Self, r.outlook.voteFor(r.cfg.Boot))

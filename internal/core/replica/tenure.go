@@ -26,7 +26,6 @@ type tenure struct {
 	followers *followers
 
 	since    lease.Instant
-	stoodAt  Time // When it asked for the votes. Wall is not set.
 	lease    *lease.Lease
 	leasedAt lease.Instant // When it last had a lease, by Time.Awake.
 	// marooned means that it lost its lease while it was cut off, and has not got it back. To
@@ -74,7 +73,7 @@ func newTenure(p *parts, won *campaign) *tenure {
 	l := lease.Begin(p.cfg.Self, p.cfg.Lease, lease.Renewal{SentAt: won.since, Length: won.promise}, p.now.Mono)
 	return &tenure{
 		env: p.env, log: p.log, saver: p.saver, trust: p.trust, group: p.group, raft: p.raft, release: p.release,
-		followers: newFollowers(p, l), lease: l, toVouch: won.everyone, noRoom: won.noRoom, stoodAt: Time{Mono: won.since, Awake: won.awakeAt},
+		followers: newFollowers(p, l), lease: l, toVouch: won.everyone, noRoom: won.noRoom,
 		since: p.now.Mono, leasedAt: p.now.Awake, copiedAt: p.now.Awake, awaited: stamp{at: p.now.Awake}, wellAt: p.now.Mono, clockJudgedAt: p.now.Mono,
 	}
 }
@@ -111,16 +110,6 @@ func (t *tenure) mayInherit() bool {
 	}
 	_, agreed := t.group.decisionTime() // If not, the replies to its first renewal may settle that.
 	return agreed
-}
-
-// clockCheckedBefore returns a moment, by Time.Mono, such that a bet which had reached this replica before it needs no
-// more readings of the peers' clocks. A candidate's node asks for the time as it asks for votes, so the readings that come
-// with those were taken after every bet that waited for the election had arrived. model/readings.pml checks this.
-func (t *tenure) clockCheckedBefore() lease.Instant {
-	if t.group.clockCheckedAfter() < t.stoodAt.Awake {
-		return 0
-	}
-	return t.stoodAt.Mono
 }
 
 func (t *tenure) markOpen() { t.open = true }

@@ -146,10 +146,14 @@ func (v View) WidePathAcross() bool {
 }
 
 // ClockCheckedAfter is for a bet with a notAfter. See group.clockCheckedAfter.
-func (v View) ClockCheckedAfter() lease.Instant { return v.group.clockCheckedAfter() }
+func (v View) ClockCheckedAfter(seenBy topology.NodeID) lease.Instant {
+	return v.group.clockCheckedAfter(seenBy)
+}
 
-// ClockCheckedBefore is for those that waited for this replica's election. It must lead. See tenure.clockCheckedBefore.
-func (v View) ClockCheckedBefore() lease.Instant { return v.tenure.clockCheckedBefore() }
+// ClockAgrees is for the reading that comes with forwarded bets. See group.clockAgrees.
+func (v View) ClockAgrees(peer topology.NodeID, wall schema.Micros) bool {
+	return v.group.clockAgrees(peer, wall)
+}
 
 // WallTime returns this node's clock if a majority agrees with that, and otherwise a time that most clocks have reached.
 func (v View) WallTime() schema.Micros {

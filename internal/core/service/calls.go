@@ -72,6 +72,8 @@ type callHost interface {
 	mayCheckClock() bool
 	// awake is the time to hold against ClockCheckedAfter.
 	awake() lease.Instant
+	// wall is the node's own clock, whether or not any other agrees.
+	wall() schema.Micros
 	// inFlight counts the records that are decided and not yet applied.
 	inFlight() int
 	// gathering is Config.Gathering.
@@ -103,8 +105,7 @@ type replicaView interface {
 	CutOff() bool
 	WhyWaiting() string
 	Send(to topology.NodeID, body message.Body)
-	ClockCheckedAfter() lease.Instant
-	ClockCheckedBefore() lease.Instant
+	ClockCheckedAfter(seenBy topology.NodeID) lease.Instant
 	WallTime() schema.Micros
 }
 
@@ -261,7 +262,7 @@ func (c *calls) decideOwn(q *queued) {
 	if c.ledger.CanDecide(&q.Request) {
 		c.decide(q, c.self)
 	} else {
-		c.lookUp(&queued{Call: call.Call{Request: q.Request, Token: q.Token}, since: c.now, from: c.self, clockChecked: q.clockChecked})
+		c.lookUp(&queued{Call: call.Call{Request: q.Request, Token: q.Token}, since: c.now, from: c.self, arrival: q.arrival})
 	}
 }
 
@@ -270,8 +271,8 @@ func (c *calls) decide(q *queued, from topology.NodeID) {
 	switch req := &q.Request; {
 	case req.Spends() && c.host.mustWait(req):
 		c.parked.add(c, req, from)
-	case !q.clockChecked && c.host.needsClockCheck(req):
-		c.timedBets.addOne(c, req, from)
+	case c.host.needsClockCheck(req) && !c.timedBets.checked(c, q.arrival):
+		c.timedBets.addOne(c, q, from)
 	default:
 		if why := c.host.decide(req, from); why != nil {
 			c.refuseWith(&queued{Call: call.Call{Request: *req}, from: from}, *why)

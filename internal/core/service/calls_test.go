@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -50,32 +51,32 @@ func newCallsRig(t *testing.T) *callsRig {
 	return r
 }
 
-func (r *callsRig) Cached(uint64) (topology.Epoch, []byte, bool)  { return 0, nil, false }
-func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error) { return 1, r.batches[i-1], nil }
-func (r *callsRig) deciding() bool                                { return r.owner == 0 && !r.lapsed }
-func (r *callsRig) inFlight() int                                 { return r.draft.InFlight() }
-func (r *callsRig) ForwardTo() topology.NodeID                    { return r.owner }
-func (r *callsRig) gathering() bool                               { return r.gathers }
-func (r *callsRig) OwnerAlive() bool                              { return !r.ownerless }
-func (r *callsRig) CutOff() bool                                  { return false }
-func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
-func (r *callsRig) DurableIn(uint64) topology.Sites               { return topology.BothRegions }
-func (r *callsRig) reading() *call.Reading                        { return &call.Reading{Epoch: r.appliedEpoch} }
-func (r *callsRig) revoked(*schema.Request) bool                  { return false }
-func (r *callsRig) needsClockCheck(*schema.Request) bool          { return false }
-func (r *callsRig) WallTime() schema.Micros                       { return 0 }
-func (r *callsRig) mayCheckClock() bool                           { return false }
-func (r *callsRig) ClockCheckedBefore() lease.Instant             { return 0 }
-func (r *callsRig) ClockCheckedAfter() lease.Instant              { return 0 }
-func (r *callsRig) awake() lease.Instant                          { return r.now }
-func (r *callsRig) stamp() schema.Stamp                           { return schema.Stamp{} }
-func (r *callsRig) shardOf(string) topology.ShardID               { return 0 }
-func (r *callsRig) mustWait(*schema.Request) bool                 { return false }
-func (r *callsRig) whyFull() *Refusal                             { return nil }
-func (r *callsRig) worthSendingAhead(string) bool                 { return false }
-func (r *callsRig) staysHere(*schema.Request) bool                { return false }
-func (r *callsRig) WhyWaiting() string                            { return "waiting" }
-func (r *callsRig) Send(_ topology.NodeID, body message.Body)     { r.sent = append(r.sent, body) }
+func (r *callsRig) Cached(uint64) (topology.Epoch, []byte, bool)    { return 0, nil, false }
+func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error)   { return 1, r.batches[i-1], nil }
+func (r *callsRig) deciding() bool                                  { return r.owner == 0 && !r.lapsed }
+func (r *callsRig) inFlight() int                                   { return r.draft.InFlight() }
+func (r *callsRig) ForwardTo() topology.NodeID                      { return r.owner }
+func (r *callsRig) gathering() bool                                 { return r.gathers }
+func (r *callsRig) OwnerAlive() bool                                { return !r.ownerless }
+func (r *callsRig) CutOff() bool                                    { return false }
+func (r *callsRig) leadership() (*lease.Lease, uint64)              { return r.lease, uint64(len(r.batches)) }
+func (r *callsRig) DurableIn(uint64) topology.Sites                 { return topology.BothRegions }
+func (r *callsRig) reading() *call.Reading                          { return &call.Reading{Epoch: r.appliedEpoch} }
+func (r *callsRig) revoked(*schema.Request) bool                    { return false }
+func (r *callsRig) needsClockCheck(*schema.Request) bool            { return false }
+func (r *callsRig) mayCheckClock() bool                             { return false }
+func (r *callsRig) WallTime() schema.Micros                         { return 0 }
+func (r *callsRig) wall() schema.Micros                             { return 1 }
+func (r *callsRig) ClockCheckedAfter(topology.NodeID) lease.Instant { return 0 }
+func (r *callsRig) awake() lease.Instant                            { return r.now }
+func (r *callsRig) stamp() schema.Stamp                             { return schema.Stamp{} }
+func (r *callsRig) shardOf(string) topology.ShardID                 { return 0 }
+func (r *callsRig) mustWait(*schema.Request) bool                   { return false }
+func (r *callsRig) whyFull() *Refusal                               { return nil }
+func (r *callsRig) worthSendingAhead(string) bool                   { return false }
+func (r *callsRig) staysHere(*schema.Request) bool                  { return false }
+func (r *callsRig) WhyWaiting() string                              { return "waiting" }
+func (r *callsRig) Send(_ topology.NodeID, body message.Body)       { r.sent = append(r.sent, body) }
 func (r *callsRig) decide(req *schema.Request, _ topology.NodeID) *Refusal {
 	if r.draft.Decide(req, 1) {
 		r.decided = append(r.decided, req.RequestID)
@@ -523,7 +524,7 @@ func TestANewLedgerDropsTheCallsThatWait(t *testing.T) {
 }
 
 // submit queues a slab of one call.
-func (r *callsRig) submit(c *call.Call, from topology.NodeID) { r.calls.submit(SlabOf(c), from) }
+func (r *callsRig) submit(c *call.Call, from topology.NodeID) { r.calls.submit(SlabOf(c), from, 0) }
 
 // queuedOf returns a call as a replica would have it on its arrival at a time.
 func queuedOf(c call.Call, since lease.Instant) *queued {
@@ -549,5 +550,20 @@ func TestPayoutsGoBehindBetsAndAFewInEachTurn(t *testing.T) {
 	r.decided = nil
 	r.take()
 	r.want(len(r.decided), fmt.Sprint(1+bulkPerTurn))
-	r.want(r.pressing(), "0")
+	r.want(pressing(&r.calls), "0")
+}
+
+func TestAForwardIsDatedOnlyForADeadlineAndOnceEveryNodeCanReadThat(t *testing.T) {
+	for _, c := range []struct {
+		inForce  protocol.Version
+		notAfter schema.Micros
+		sentAt   string
+	}{{14, 5, "1"}, {14, 0, "0"}, {13, 5, "0"}} {
+		r := newCallsRig(t)
+		r.owner, r.inForce = south, func() protocol.Version { return c.inForce }
+		req := bet("a")
+		req.NotAfter = c.notAfter
+		r.ask(req)
+		r.want(r.sent[0].(*message.Forward).SentAt, c.sentAt)
+	}
 }

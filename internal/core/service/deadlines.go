@@ -1,6 +1,8 @@
 package service
 
 import (
+	"cmp"
+
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
@@ -10,10 +12,16 @@ import (
 
 // A machine that is frozen, as a paused virtual one is, stops both its clocks. It wakes with a wall clock that
 // is slow by the length of the freeze, and with readings of its peers' clocks that still look new and still agree.
-// Nothing on the machine can tell. So, like an owner read, a bet that looks timely waits for a round trip: a
-// majority must agree with the owner's clock by readings that were taken after the bet arrived.
+// Nothing on the machine can tell. So a bet that looks timely is decided only once a majority has agreed with
+// the owner's clock, by readings that were taken after the bet had reached the cluster. model/readings.pml checks this.
 //
-// The sender's clock is no substitute for the readings: the sender may have been frozen on the same host.
+// The client's clock is no substitute for the readings: the client may have been frozen on the same host.
+//
+// They cost a round trip only if the bet has nothing else to wait for:
+//
+//   - A call keeps the moment of its arrival. So the readings that come while it waits for its debit, or for an election, count.
+//   - A replica that forwards a bet reads its own clock as it does. If it is in the other
+//     region, the rest of a majority is the owner's neighbour, which is a fraction of a millisecond away.
 //
 // A debit only keeps its bet's notAfter. It is judged once, where the bet is placed.
 //
@@ -33,23 +41,68 @@ func (sv *Service) mayCheckClock() bool {
 	return sv.deciding() && (sv.intakeNow().agreed || sv.tenure.ClockAgreedLately())
 }
 
-// timedBets holds the bets that wait at the owner for such readings, oldest first.
+// arrival says which readings of the voters' clocks are known to be later than a call. The zero value says that none is.
+type arrival struct {
+	at lease.Instant // The call was at this replica by then, by Time.Awake.
+	// seenBy, unless it is zero, forwarded the call with a reading that agreed with this replica's clock.
+	seenBy topology.NodeID
+}
+
+// ClocksWanted says which questions for the time would help the bets at an owner: those that are
+// asked no earlier than these moments, by Time.Awake.
+type ClocksWanted struct {
+	OfAll       lease.Instant
+	OfNeighbors lease.Instant // These bets lack little else, and so are in a hurry.
+}
+
+// timedBets holds the bets that wait at the owner for such readings.
 type timedBets struct {
-	runs  fifo.Queue[timedRun]
-	count int
+	unseen, seen timedLane // By whether their arrivals have a seenBy. Those that do have the shorter wait.
+	count        int
+	wanted       ClocksWanted
 }
 
-type timedRun struct {
-	run
-	arrived lease.Instant // By Time.Awake.
+type timedLane struct {
+	runs fifo.Queue[run] // Oldest first.
+	// checked is the latest arrival that a majority's readings are known to follow. That stays true, whatever the clocks do next.
+	checked arrival
 }
 
-// newest returns nil if no bet waits.
-func (t *timedBets) newest() *timedRun {
-	if t.runs.Len() == 0 {
-		return nil
+func (t *timedBets) laneFor(a arrival) *timedLane {
+	if a.seenBy != 0 {
+		return &t.seen
 	}
-	return t.runs.At(t.runs.Len() - 1)
+	return &t.unseen
+}
+
+// checked reports whether a majority has agreed with the replica's clock since an arrival.
+func (t *timedBets) checked(c *calls, a arrival) bool {
+	latest := &t.laneFor(a).checked
+	if latest.seenBy != a.seenBy || latest.at < a.at {
+		*latest = arrival{c.replica.ClockCheckedAfter(a.seenBy), a.seenBy}
+	}
+	return a.at != 0 && a.at <= latest.at
+}
+
+// want has the node ask for the readings that an arrival needs.
+func (t *timedBets) want(a arrival) {
+	t.wanted.OfAll = max(t.wanted.OfAll, a.at)
+	if a.seenBy != 0 {
+		t.wanted.OfNeighbors = max(t.wanted.OfNeighbors, a.at)
+	}
+}
+
+// submit takes a slab of bets with deadlines that has come to an owner. Those that are yet to be debited wait for both at once.
+func (t *timedBets) submit(c *calls, r run) {
+	switch {
+	case t.checked(c, r.arrival):
+		c.enqueue(r)
+	case r.slab.Unpaid:
+		t.want(r.arrival)
+		c.enqueue(r)
+	default:
+		t.add(c, r)
+	}
 }
 
 func (t *timedBets) add(c *calls, r run) {
@@ -57,25 +110,30 @@ func (t *timedBets) add(c *calls, r run) {
 		c.turnAwayAll(&r)
 		return
 	}
-	t.runs.Push(timedRun{r, c.host.awake()})
+	t.want(r.arrival)
+	t.laneFor(r.arrival).runs.Push(r)
 	t.count += r.left()
 }
 
 // addOne takes a bet whose call is waiting already. Those of one token that come together share a new slab.
-func (t *timedBets) addOne(c *calls, req *schema.Request, from topology.NodeID) {
-	sent := &call.Call{Request: *req}
-	label := LabelOf(sent)
-	if last := t.newest(); last != nil && last.takes(label, from, c.now) && t.count < maxHeld {
-		last.slab.Add(sent)
-		t.count++
-		return
+func (t *timedBets) addOne(c *calls, q *queued, from topology.NodeID) {
+	sent, arrived := &call.Call{Request: q.Request}, cmp.Or(q.arrival, arrival{at: c.host.awake()})
+	if runs := &t.laneFor(arrived).runs; runs.Len() > 0 && t.count < maxHeld {
+		if last := runs.At(runs.Len() - 1); last.takes(LabelOf(sent), from, arrived, c.now) {
+			last.add(sent, arrived)
+			t.want(arrived)
+			t.count++
+			return
+		}
 	}
-	t.add(c, run{slab: SlabOf(sent), own: true, since: c.now, from: from})
+	t.add(c, run{slab: SlabOf(sent), own: true, since: c.now, from: from, arrival: arrived})
 }
 
 func (t *timedBets) giveUp(refuse func(*queued)) {
-	for ; t.runs.Len() > 0; t.runs.Pop() {
-		t.runs.At(0).each(refuse)
+	for _, lane := range [...]*timedLane{&t.seen, &t.unseen} {
+		for ; lane.runs.Len() > 0; lane.runs.Pop() {
+			lane.runs.At(0).each(refuse)
+		}
 	}
 	t.count = 0
 }
@@ -86,17 +144,19 @@ func (t *timedBets) release(c *calls) {
 	if t.count == 0 {
 		return
 	}
-	checkedAfter := c.replica.ClockCheckedAfter()
-	for mayCheck := c.host.mayCheckClock(); t.count > 0; t.runs.Pop() {
-		first := t.runs.At(0)
-		expired := c.now.Since(first.since) > MaxWait
-		if first.clockChecked = first.arrived < checkedAfter; !first.clockChecked && mayCheck && !expired {
-			return
-		}
-		if t.count -= first.left(); expired {
-			first.each(func(q *queued) { c.refuse(q, noAgreedClock.Code, noAgreedClock.Detail) })
-		} else {
-			c.enqueue(first.run)
+	mayCheck := c.host.mayCheckClock()
+	for _, lane := range [...]*timedLane{&t.seen, &t.unseen} {
+		for ; lane.runs.Len() > 0; lane.runs.Pop() {
+			first := lane.runs.At(0)
+			expired := c.now.Since(first.since) > MaxWait
+			if mayCheck && !expired && !t.checked(c, first.arrival) {
+				break
+			}
+			if t.count -= first.left(); expired {
+				first.each(func(q *queued) { c.refuse(q, noAgreedClock.Code, noAgreedClock.Detail) })
+			} else {
+				c.enqueue(*first)
+			}
 		}
 	}
 }

@@ -38,21 +38,18 @@ func (c *calls) hasBacklog() bool { return !c.waiting.allDispatched() && c.host.
 // owner. Their keys are still absent, or they would have been answered. But a market may have been
 // evicted from memory meanwhile, and must then be read back first.
 func (c *calls) decideWaiting() {
-	if c.waiting.allDispatched() {
-		return
-	}
-	checkedBefore := c.replica.ClockCheckedBefore()
 	for decided := 0; decided < backlogPerDispatch && !c.waiting.allDispatched(); {
 		for !c.group.full() {
 			w := c.waiting.next()
 			if w == nil {
 				break
 			}
-			c.group.add().read(w.Ref, w.since)
+			q := c.group.add()
+			q.read(w.Ref, w.since)
+			q.arrival.at = w.arrivedAt
 		}
 		group, _ := c.group.prefetch(c.ledger)
 		for i := range group {
-			group[i].clockChecked = group[i].since < checkedBefore
 			c.decideOwn(&group[i])
 		}
 		decided += len(group)
@@ -70,20 +67,27 @@ func (c *calls) forwardWaiting(owner topology.NodeID) {
 type forwarder struct {
 	slabs call.Sorter
 	count int
+	timed bool // Some bet has a notAfter.
 }
 
 func (f *forwarder) add(c *calls, owner topology.NodeID, ref call.Ref) {
 	f.slabs.For(call.Label{Bearer: ref.Slab.Bearer, Class: ref.Slab.Class}).AddEncoded(ref.Encoded())
+	f.timed = f.timed || ref.Slab.Timed
 	if f.count++; f.count == message.MaxForward {
 		f.send(c, owner)
 	}
 }
 
 func (f *forwarder) send(c *calls, owner topology.NodeID) {
-	if f.count > 0 {
-		f.count = 0
-		c.replica.Send(owner, &message.Forward{Slabs: f.slabs.Take(), Applied: c.ledger.Applied()})
+	if f.count == 0 {
+		return
 	}
+	m := &message.Forward{Slabs: f.slabs.Take(), Applied: c.ledger.Applied()}
+	if f.timed && speaks(c, message.DatedFrom) {
+		m.SentAt = c.host.wall()
+	}
+	f.count, f.timed = 0, false
+	c.replica.Send(owner, m)
 }
 
 // forwardAgain is called on each tick. Calls that have waited long are forwarded again, in case they were lost.

@@ -105,7 +105,7 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 	default:
 		req.Heard = new(schema.View).Verdict(schema.Stamp{Shard: c.host.shardOf(req.Account)})
 	}
-	c.submitOne(&sent.Call, sent.from)
+	c.submitOne(sent)
 }
 
 // refuseForAccount gives up on a call that has done nothing but wait for its account's shard.

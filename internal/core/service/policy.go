@@ -131,7 +131,7 @@ func SlabOf(c *call.Call) *call.Slab {
 func ClassOf(req *schema.Request) call.Class {
 	p := policyOf(req)
 	class := call.Class{Priority: call.Ordinary, Reach: call.Owner, Vital: p.flow == vital, Paid: req.Debited()}
-	class.Timed = hasDeadline(req) && !req.NeedsDebit()
+	class.Timed, class.Unpaid = hasDeadline(req), req.NeedsDebit()
 	switch {
 	case p.urgent && isStop(req):
 		class.Priority = call.Stop

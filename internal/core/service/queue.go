@@ -1,6 +1,8 @@
 package service
 
 import (
+	"cmp"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -38,22 +40,29 @@ type run struct {
 	own  bool // The replica made the slab, and may add to it.
 
 	// These are as in queued.
-	since        lease.Instant
-	from         topology.NodeID
-	clockChecked bool
+	since   lease.Instant
+	from    topology.NodeID
+	arrival arrival
 }
 
 func (r *run) left() int { return r.slab.Len() - r.next }
 
 // takes reports whether another call may join the run.
-func (r *run) takes(label call.Label, from topology.NodeID, now lease.Instant) bool {
-	return r.own && r.slab.Label == label && r.from == from && r.since == now && !r.clockChecked && r.slab.Len() < call.MaxSlab
+func (r *run) takes(label call.Label, from topology.NodeID, arrived arrival, now lease.Instant) bool {
+	cameAlike := r.from == from && r.arrival.seenBy == arrived.seenBy && r.since == now
+	return r.own && cameAlike && r.slab.Label == label && r.slab.Len() < call.MaxSlab
+}
+
+// add appends a call that the run takes. All of its calls then count as having arrived with the latest.
+func (r *run) add(sent *call.Call, arrived arrival) {
+	r.slab.Add(sent)
+	r.arrival.at = max(r.arrival.at, arrived.at)
 }
 
 // read overwrites q with the run's next call.
 func (r *run) read(q *queued) {
 	q.read(r.slab.At(r.next), r.since)
-	q.from, q.clockChecked = r.from, r.clockChecked
+	q.from, q.arrival = r.from, r.arrival
 	r.next++
 }
 
@@ -74,9 +83,9 @@ type queued struct {
 	// ticket here. It is zero for a call that this replica answers.
 	from topology.NodeID
 	// confirmedBy is the lease under which an owner read finished its wait, or nil. See ownerRead.
-	confirmedBy  *lease.Lease
-	readIn       topology.Epoch // The replica's, when a read went to the disk.
-	clockChecked bool           // It has a notAfter, and has finished its wait. See deadlines.go.
+	confirmedBy *lease.Lease
+	readIn      topology.Epoch // The replica's, when a read went to the disk.
+	arrival     arrival        // See deadlines.go.
 }
 
 func (q *queued) forwarded() bool { return q.from != 0 }
@@ -87,7 +96,7 @@ func (q *queued) firstTakenAt() lease.Instant { return q.Deadline.Add(-MaxWait) 
 // read overwrites q with a call that arrived at a time.
 func (q *queued) read(ref call.Ref, since lease.Instant) {
 	ref.Read(&q.Call)
-	q.ref, q.since, q.from, q.confirmedBy, q.readIn, q.clockChecked = ref, since, 0, nil, 0, false
+	q.ref, q.since, q.from, q.confirmedBy, q.readIn, q.arrival = ref, since, 0, nil, 0, arrival{}
 	if q.Deadline == 0 {
 		q.Deadline = since.Add(MaxWait)
 	}
@@ -133,10 +142,11 @@ func (c *calls) queued() (n int) {
 	return n
 }
 
-// submit takes a slab. from is as in queued.
-func (c *calls) submit(slab *call.Slab, from topology.NodeID) {
-	if r := (run{slab: slab, since: c.now, from: from}); slab.Timed && c.host.mayCheckClock() {
-		c.timedBets.add(c, r)
+// submit takes a slab that has just arrived. from is as in queued, and seenBy as in arrival.
+func (c *calls) submit(slab *call.Slab, from, seenBy topology.NodeID) {
+	r := run{slab: slab, since: c.now, from: from, arrival: arrival{c.host.awake(), seenBy}}
+	if slab.Timed && c.host.mayCheckClock() {
+		c.timedBets.submit(c, r)
 	} else {
 		c.enqueue(r)
 	}
@@ -154,7 +164,8 @@ func (c *calls) enqueue(r run) {
 }
 
 // submitOne queues a call that is in no slab, or has changed since it was. Those that come together share a new one.
-func (c *calls) submitOne(sent *call.Call, from topology.NodeID) {
+func (c *calls) submitOne(q *queued) {
+	sent, from, arrived := &q.Call, q.from, cmp.Or(q.arrival, arrival{at: c.host.awake()})
 	label := LabelOf(sent)
 	queue := &c.queues[label.Priority]
 	own := queue.queueOf(label.Bearer, label.Token)
@@ -162,37 +173,37 @@ func (c *calls) submitOne(sent *call.Call, from topology.NodeID) {
 		c.turnAway(&queued{Call: *sent, from: from})
 		return
 	}
-	if own.count == 0 || !own.newest().item.takes(label, from, c.now) {
-		queue.push(own, c.now, 0, run{slab: &call.Slab{Label: label}, own: true, since: c.now, from: from})
+	if own.count == 0 || !own.newest().item.takes(label, from, arrived, c.now) {
+		queue.push(own, c.now, 0, run{slab: &call.Slab{Label: label}, own: true, since: c.now, from: from, arrival: arrived})
 	}
-	own.newest().item.slab.Add(sent)
+	own.newest().item.add(sent, arrived)
 	queue.resize(own, own.newest(), 1)
 	queue.trim(own, 1, mostHeld(label.Vital), c.turnAwayAll)
 }
 
 // pressing returns how many queued calls are not bulk.
-func (c *calls) pressing() int { return c.queued() - c.queues[call.Bulk].count }
+func pressing(c *calls) int { return c.queued() - c.queues[call.Bulk].count }
 
 // take starts about callsPerTake queued calls, stops first, and then some that are bulk.
 func (c *calls) take() (taken int) {
 	if len(c.parked.stirred) > 0 && c.host.deciding() { // They have the first claim on a refund.
 		c.parked.resume(c)
 	}
-	for taken < callsPerTake && c.pressing() > 0 {
-		taken += c.takeGroup(c.nextQueue(taken))
+	for taken < callsPerTake && pressing(c) > 0 {
+		taken += takeGroup(c, c.nextQueue(taken))
 	}
 	most := taken + bulkPerTurn
-	if c.pressing() > 0 {
+	if pressing(c) > 0 {
 		most = taken + bulkBesideOthers
 	}
 	for bulk := &c.queues[call.Bulk]; taken < most && bulk.count > 0; {
-		taken += c.takeGroup(bulk)
+		taken += takeGroup(c, bulk)
 	}
 	return taken
 }
 
 // takeGroup starts a group of the calls of the token whose turn it is, and returns how many there were.
-func (c *calls) takeGroup(queue *fairQueue[run]) int {
+func takeGroup(c *calls, queue *fairQueue[run]) int {
 	for own := queue.nextOrOldest(); own.count > 0 && !c.group.full(); {
 		first := own.oldest()
 		if queue.resize(own, first, -c.group.fill(&first.item)); first.count == 0 {

@@ -166,7 +166,7 @@ func (sv *Service) Submit(slab *call.Slab) {
 	case sv.beforeOpening() || sv.replica.Lapsed() && slab.Reach == call.InRegion:
 		arrived.each(sv.screen)
 	default:
-		sv.calls.submit(slab, 0)
+		sv.calls.submit(slab, 0, 0)
 	}
 }
 
@@ -178,7 +178,7 @@ func (sv *Service) screen(q *queued) {
 	case sv.replica.Lapsed() && q.Request.Local: // The queue is standing still, and this needs no lease.
 		sv.calls.start(q)
 	default:
-		sv.calls.submitOne(&q.Call, 0)
+		sv.calls.submitOne(q)
 	}
 }
 
@@ -192,8 +192,12 @@ func (sv *Service) onForward(from topology.NodeID, m *message.Forward) {
 		// would delay new bets. The sender forwards again any that are still unanswered.
 		return
 	}
+	var seenBy topology.NodeID
+	if m.SentAt != 0 && sv.replica.ClockAgrees(from, m.SentAt) {
+		seenBy = from
+	}
 	for _, slab := range m.Slabs {
-		sv.calls.submit(slab, from)
+		sv.calls.submit(slab, from, seenBy)
 	}
 	sv.tenure.ExpectCalls(from)
 }
@@ -357,3 +361,5 @@ func (sv *Service) mustWait(req *schema.Request) bool {
 }
 
 func (sv *Service) awake() lease.Instant { return sv.now.Awake }
+
+func (sv *Service) wall() schema.Micros { return sv.now.Wall }

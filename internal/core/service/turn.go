@@ -4,7 +4,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/message"
 	"github.com/kestrel-odds/homeward/internal/core/replica"
 )
@@ -34,7 +33,7 @@ func (sv *Service) TakeCalls() (again bool) {
 	if calls.timedBets.release(calls); sv.HasCalls() {
 		calls.take()
 	}
-	return sv.HasCalls() && calls.pressing() > 0
+	return sv.HasCalls() && pressing(calls) > 0
 }
 
 // Dispatch gives the owner, if there is one, the waiting calls that it has not had yet.
@@ -128,9 +127,11 @@ func (p Pending) Unforwarded() bool {
 	return (!calls.waiting.allDispatched() || len(calls.payments.ahead) > 0) && p.sv.replica.ForwardTo() != 0
 }
 
-// AwaitsClocksAfter reports whether a bet with a notAfter waits for readings of the peers' clocks,
-// and those that were asked for at a moment are too old for it. The moment is by Time.Awake.
-func (p Pending) AwaitsClocksAfter(asked lease.Instant) bool {
-	newest := p.sv.calls.timedBets.newest()
-	return newest != nil && newest.arrived >= asked
+// ClocksWanted says which readings of the voters' clocks the owner's bets have needed so far.
+func (p Pending) ClocksWanted() ClocksWanted { return p.sv.calls.timedBets.wanted }
+
+// AwaitsClocks reports whether any bet waits for such readings, and whether one that came with a reading does.
+func (p Pending) AwaitsClocks() (some, forwarded bool) {
+	waiting := &p.sv.calls.timedBets
+	return waiting.count > 0, waiting.seen.runs.Len() > 0
 }

@@ -26,6 +26,7 @@ type waiting struct {
 type waiter struct {
 	call.Ref        // Zero if it has expired out of turn.
 	since, deadline lease.Instant
+	arrivedAt       lease.Instant // See arrival.
 	answered        bool
 }
 
@@ -33,7 +34,7 @@ func (w *waiting) oldest() *waiter { return w.calls.At(w.calls.Oldest()) }
 
 // add takes a call that has a ref.
 func (w *waiting) add(q *queued, since lease.Instant, hash uint64) {
-	*w.calls.Push(hash) = waiter{Ref: q.ref, since: since, deadline: q.Deadline}
+	*w.calls.Push(hash) = waiter{Ref: q.ref, since: since, deadline: q.Deadline, arrivedAt: q.arrival.at}
 	w.open++
 	if q.Deadline.Since(since) < MaxWait-mayOverrun {
 		w.late = append(w.late, w.calls.Newest())

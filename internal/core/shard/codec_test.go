@@ -39,6 +39,7 @@ var (
 		&Append{Prev: at(1, 2).Point, Entries: []shardlog.Entry{{Point: at(2, 3).Point, Data: []byte("x")}}, Cursors: someCursors},
 		&Ack{Index: 2, Base: at(1, 1).Point, Rejected: true, Hint: at(2, 3).Point},
 		forwardOf(5, schema.Request{Op: schema.Resolve, Key: someKey}),
+		&Forward{Slabs: forwardOf(0, schema.Request{Op: schema.Resolve, Key: someKey}).Slabs, SentAt: 1 << 50},
 		&Refusal{Code: call.Overloaded, Keys: []schema.Key{someKey}, Detail: "full"},
 		&Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Keys: []schema.Key{someKey}, Detail: "later"},
 	}

@@ -159,8 +159,18 @@ var plainBugs = []bug{
 	},
 	{
 		"Judge a deadline by readings from before the bet", "core/service/deadlines.go",
-		"first.arrived < checkedAfter",
-		"checkedAfter >= 0",
+		"a.at != 0 && a.at <= latest.at",
+		"latest.at >= 0",
+	},
+	{
+		"Take a forward's reading of the clock for a majority's", "core/service/deadlines.go",
+		"a.at != 0 && a.at <= latest.at",
+		"a.seenBy != 0 || a.at != 0 && a.at <= latest.at",
+	},
+	{
+		"Count a forward's reading of the clock, whatever it is", "core/service/service.go",
+		"m.SentAt != 0 && sv.replica.ClockAgrees(from, m.SentAt)",
+		"m.SentAt != 0",
 	},
 	{
 		"Answer before sync: acknowledge unsynced entries", "core/replica/follower.go",

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -34,15 +37,7 @@ func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
 	s.play("run 20ms\nmend north-1\nrun 3s")
 	owner.skewClock(0)
 
-	var final *call.Answer
-	s.c.client.insist(bet, func(a *call.Answer) { final = a })
-	s.wait(func() bool { return final != nil })
-	if s.c.violation != nil {
-		t.Fatal(s.c.violation)
-	}
-	if final.Record.Unpack().Outcome == schema.Accepted {
-		t.Errorf("a bet that was first sent %v after its notAfter is %s", lateBy, outcome(final))
-	}
+	s.requireNotAccepted(bet)
 }
 
 // Answers to the owner's questions for the time are on their way as it freezes, and it takes them in together with the late bet.
@@ -73,34 +68,93 @@ func TestAnswersFromBeforeAFreezeVouchForNoLaterBet(t *testing.T) {
 		s.play("run 20ms\nmend north-1\nrun 1s")
 		owner.skewClock(0)
 
-		var final *call.Answer
-		s.c.client.insist(late, func(a *call.Answer) { final = a })
-		s.wait(func() bool { return final != nil })
-		if s.c.violation != nil {
-			t.Fatal(s.c.violation)
-		}
-		if final.Record.Unpack().Outcome == schema.Accepted {
-			t.Errorf("phase %d: a bet that was first sent %v after its notAfter is %s", phase, lateBy, outcome(final))
+		s.requireNotAccepted(late)
+	}
+}
+
+// medianWait sends a bet every 2 ms for a while. Its name says whether it has a deadline: see storyRequest.
+func (s *story) medianWait(name, account, at string) time.Duration {
+	const bets = 60
+	var waits []time.Duration
+	for i := range bets {
+		bet, start := storyRequest("bet", fmt.Sprint(name, "-", at, "-", i)), s.c.now
+		bet.Account = account
+		s.c.client.call(s.nodes(at)[0], bet, func(a *call.Answer) {
+			if waits = append(waits, s.c.now-start); a.Record.Unpack().Outcome != schema.Accepted {
+				s.Errorf("the bet %s is %s", bet.RequestID, outcome(a))
+			}
+		})
+		s.c.runFor(2 * ms)
+	}
+	s.wait(func() bool { return len(waits) == bets })
+	slices.Sort(waits)
+	return waits[bets/2]
+}
+
+func TestADeadlineCostsARoundTripOnlyIfTheBetWaitsForNothingElse(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 35 * ms
+	for layout, slack := range map[string]time.Duration{"1+1+1": 3 * ms, "2+2+1": 3 * ms, "2+2+1 busy": 3 * node.ShortBeat} {
+		s := &story{T: t, lease: config.DefaultLease}
+		s.play("cluster " + layout + " funded\ndeposit d of 1000000 at south-1\nrun 2s")
+		for _, c := range []struct {
+			account, at string
+			costs       time.Duration
+		}{
+			{"ana", "north-1", roundTrip},
+			{"ana", "south-1", 0},
+			{storyAccount, "north-1", 0},
+			{storyAccount, "south-1", 0},
+		} {
+			plain, timed := s.medianWait("plain", c.account, c.at), s.medianWait("timely", c.account, c.at)
+			t.Logf("%s, %s at %s: %v, and %v with a deadline", layout, c.account, c.at, plain, timed)
+			if timed > plain+c.costs+slack {
+				t.Errorf("%s: a bet of %s at %s waits %v, and with a deadline %v", layout, c.account, c.at, plain, timed)
+			}
 		}
 	}
 }
 
-func TestADeadlineCostsOneRoundTrip(t *testing.T) {
-	const roundTrip = 50 * ms // To the witness, which is the farthest voter.
-	s := &story{T: t, lease: config.DefaultLease}
-	s.play("cluster 2+2+1\nrun 2s")
-	wait := func(id string, notAfter schema.Micros) time.Duration {
-		bet, start := storyRequest("bet", id), s.c.now
-		bet.NotAfter = notAfter
-		var final *call.Answer
-		s.c.client.call(s.nodes("north-1")[0], bet, func(a *call.Answer) { final = a })
-		if s.wait(func() bool { return final != nil }); final.Record.Unpack().Outcome != schema.Accepted {
-			t.Errorf("the bet %s is %s", id, outcome(final))
+// The owner is frozen with one other voter, as if they shared a host. The witness is dead, so nobody takes over. Those two agree
+// when they wake, and the owner's old readings of the rest agree too. So only a third voter's new reading can show the truth.
+func TestTwoFrozenVotersLetNoForwardedBetPassItsDeadline(t *testing.T) {
+	t.Parallel()
+	const frozenFor, lateBy = 8 * time.Second, 6 * time.Second
+	for _, c := range []struct{ alsoFrozen, unheard string }{
+		{"south-1", "north-2,south-2"}, // The sender's word is no majority,
+		{"south-1", "south-2"},         // the neighbour must agree,
+		{"north-2", "south-2"},         // and so must the sender.
+	} {
+		s := &story{T: t, lease: config.DefaultLease}
+		s.play("cluster 2+2+1\ncrash witness\nrun 1s")
+		frozen := "north-1," + c.alsoFrozen
+		s.play("pause " + frozen + "\nfreeze " + frozen + "\ncut " + c.unheard + " from " + frozen)
+		s.c.runFor(frozenFor)
+		for _, n := range s.nodes(frozen) {
+			n.mendClock()
+			n.skewClock(-frozenFor)
+			n.resume()
 		}
-		return s.c.now - start
+		late := storyRequest("bet", "late")
+		late.NotAfter = wallAtStart + schema.Micros((s.c.now - lateBy).Microseconds())
+		for range 8 { // The sender may first have to hear that the owner is back.
+			s.c.client.call(s.nodes("south-1")[0], late, nil)
+			s.c.runFor(20 * ms)
+		}
+		s.play("mend all\nrun 1s\nskew " + frozen + " by 0s")
+		s.requireNotAccepted(late)
 	}
-	plain, timed := wait("plain", 0), wait("timed", wallAtStart+schema.Micros(time.Hour.Microseconds()))
-	if timed > plain+roundTrip {
-		t.Errorf("a plain bet waits %v, and one with a deadline %v", plain, timed)
+}
+
+func (s *story) requireNotAccepted(late schema.Request) {
+	s.Helper()
+	var final *call.Answer
+	s.c.client.insist(late, func(a *call.Answer) { final = a })
+	s.wait(func() bool { return final != nil })
+	if s.c.violation != nil {
+		s.Fatal(s.c.violation)
+	}
+	if final.Record.Unpack().Outcome == schema.Accepted {
+		s.Error("a bet that was first sent long after its notAfter is accepted")
 	}
 }
