@@ -61,6 +61,13 @@ func (s *Slab) Add(c *Call) {
 	s.hasDeposit = s.hasDeposit || c.Request.Op == schema.Deposit
 }
 
+// AddRelayed is Add for the bytes of a valid request.
+func (s *Slab) AddRelayed(request []byte, t Ticket) {
+	s.AddEncoded(request)
+	s.stubs = append(s.stubs, stub{Ticket: t})
+	s.hasDeposit = s.hasDeposit || schema.OpOf(request) == schema.Deposit
+}
+
 // AddRequest appends a request whose call waits elsewhere. A slab takes either those or calls, and never both.
 func (s *Slab) AddRequest(req *schema.Request) {
 	s.starts = append(s.starts, uint32(len(s.data)))

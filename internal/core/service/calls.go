@@ -115,7 +115,7 @@ type refusal struct {
 }
 
 func newCalls(self topology.NodeID, shard topology.ShardID, view replicaView, host callHost, books *ledger.Ledger, stored ledger.Batches, out *replica.Effects) calls {
-	return calls{self: self, shard: shard, replica: view, host: host, ledger: books, stored: stored, out: out, payments: payments{asking: errands[queued]{kind: paymentErrands}}}
+	return calls{self: self, shard: shard, replica: view, host: host, ledger: books, stored: stored, out: out, payments: payments{asking: errands[asking]{kind: paymentErrands}}}
 }
 
 func (c *calls) setTime(now lease.Instant) { c.now = now }

@@ -39,7 +39,10 @@ func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 	var earlier schema.Record
 	_, presence, _ := sv.ledger.FindPosting(&debit, &earlier)
 	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) {
-		sv.calls.payments.consult(&sv.calls, &queued{Call: call.Call{Request: *bet, Progress: call.Progress{Deadline: sv.now.Mono.Add(MaxWait)}}, from: from})
+		q := new(queued)
+		q.read(SlabOf(&call.Call{Request: *bet}).At(0), sv.now.Mono)
+		q.from = from
+		sv.calls.payments.consult(&sv.calls, q)
 		return nil
 	}
 	// Only a copy gets the verdict. The call may outlive this epoch, and the debit may not.

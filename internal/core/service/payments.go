@@ -1,6 +1,7 @@
 package service
 
 import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -24,12 +25,28 @@ import (
 // Nothing here is durable. If this replica dies half-way, the client's retry finds the same debit. Failing
 // that, the account's owner sweeps it up. The market's owner sends every credit. See sweeper.go.
 type payments struct {
-	asking    errands[queued]
+	asking    errands[asking]
+	resumed   queued        // Scratch space for onAnswer.
 	ahead     []call.Ref    // Bets to send ahead with the next forward.
 	expireAt  lease.Instant // No call in asking has an earlier deadline.
 	crediting waiting       // Calls that have their record. They are never dispatched.
 	debits    ledger.Unpacker
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
+}
+
+// asking is what a queued call keeps while it waits for its account's shard. Its request stays in its slab.
+type asking struct {
+	ref call.Ref
+	call.Progress
+	from    topology.NodeID
+	arrival arrival
+}
+
+// resume overwrites q with the call.
+func (a *asking) resume(q *queued, now lease.Instant) *queued {
+	q.read(a.ref, now)
+	q.Progress, q.from, q.arrival = a.Progress, a.from, a.arrival
+	return q
 }
 
 // needsAccount reports whether a request must hear from another shard before it can be decided.
@@ -39,7 +56,7 @@ func (c *calls) needsAccount(req *schema.Request) bool {
 
 func (p *payments) idle() bool { return p.asking.open()+p.crediting.calls.Len()+len(p.ahead) == 0 }
 
-// consult asks the account about a call whose key the ledger lacks just now.
+// consult asks the account about a call whose key the ledger lacks just now. The call must have a ref.
 func (p *payments) consult(c *calls, q *queued) {
 	req := &q.Request
 	switch why := p.whyNoDebit(c); {
@@ -69,9 +86,9 @@ func (p *payments) whyNoDebit(c *calls) *Refusal {
 	return c.host.whyFull()
 }
 
-func (p *payments) ask(c *calls, call *queued, errand *schema.Request) {
-	*p.asking.send(c.out, errand, call.Token) = *call
-	p.expireAt = min(p.expireAt, call.Deadline)
+func (p *payments) ask(c *calls, q *queued, errand *schema.Request) {
+	*p.asking.send(c.out, errand, q.Token) = asking{q.ref, q.Progress, q.from, q.arrival}
+	p.expireAt = min(p.expireAt, q.Deadline)
 }
 
 func (p *payments) readAccount(c *calls, call *queued, local bool) {
@@ -80,11 +97,12 @@ func (p *payments) readAccount(c *calls, call *queued, local bool) {
 
 // onAnswer takes what an account's shard has said, and returns the call to the queue with that verdict.
 func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
-	sent := p.asking.find(tag)
-	if sent == nil {
+	asked := p.asking.find(tag)
+	if asked == nil {
 		return
 	}
-	defer p.asking.finish(tag)
+	sent := asked.resume(&p.resumed, c.now)
+	p.asking.finish(tag)
 	switch req := &sent.Request; {
 	case req.Op == schema.Place && a.Code == call.OK:
 		sent.OtherTerms = req.PaidBy(p.debits.Unpack(a.Record), a.Stamp)
@@ -193,12 +211,12 @@ func (p *payments) expire(c *calls, now lease.Instant) {
 		return
 	}
 	p.expireAt = c.now.Add(MaxWait)
-	p.asking.giveUp(func(sent *queued) bool {
-		if sent.Deadline >= now {
-			p.expireAt = min(p.expireAt, sent.Deadline)
+	p.asking.giveUp(func(asked *asking) bool {
+		if asked.Deadline >= now {
+			p.expireAt = min(p.expireAt, asked.Deadline)
 			return false
 		}
-		if !sent.forwarded() {
+		if sent := asked.resume(new(queued), c.now); !sent.forwarded() {
 			refuseForAccount(c, sent, call.Unavailable, "the account's shard has not answered in time")
 		}
 		return true

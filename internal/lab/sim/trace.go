@@ -40,7 +40,7 @@ func (p *process) traceFrame(f *node.Frame) {
 		p.logf("%v <- %v epoch %d %s", p.replica(m.Shard), m.From, m.Epoch, describe(m.Body))
 	}
 	for _, c := range f.Calls {
-		p.logf("%v <- %v call %x: %v", p.id, f.From.Node, c.Tag, &clientCall{Request: c.Request})
+		p.logf("%v <- %v call %x: %v", p.id, f.From.Node, c.Tag, &clientCall{Request: c.Request()})
 	}
 	for _, a := range f.Answers {
 		p.logf("%v <- %v answer %x: %s %s", p.id, f.From.Node, a.Tag, outcome(&a.Answer), a.Answer.Detail)
