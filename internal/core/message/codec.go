@@ -25,6 +25,7 @@ const (
 	kindForward
 	kindRefusal
 	kindDatedForward
+	kindOfferedVote
 )
 
 var newBody = [...]func() Body{
@@ -33,6 +34,7 @@ var newBody = [...]func() Body{
 	kindReport:       func() Body { return new(Report) },
 	kindVoteRequest:  func() Body { return new(VoteRequest) },
 	kindVote:         func() Body { return new(Vote) },
+	kindOfferedVote:  func() Body { return &Vote{Offer: new(Offer)} },
 	kindAppend:       func() Body { return new(Append) },
 	kindAck:          func() Body { return new(Ack) },
 	kindForward:      func() Body { return new(Forward) },
@@ -179,14 +181,25 @@ func (m *VoteRequest) read(r *wire.Reader) {
 	m.End, m.Length, m.Unanimous, m.Recovery = shardlog.ReadPoint(r), readDuration(r), r.Bool(), r.Bool()
 }
 
-func (*Vote) kind() byte { return kindVote }
+func (m *Vote) kind() byte {
+	if m.Offer != nil {
+		return kindOfferedVote
+	}
+	return kindVote
+}
 
 func (m *Vote) append(b []byte) []byte {
+	if m.Offer != nil {
+		b = wire.Uint(shardlog.AppendPoint(b, m.Offer.Log), m.Offer.Since)
+	}
 	b = wire.Uint(wire.Uint(wire.Word(b, m.For), m.Trust), m.Memory)
 	return shardlog.AppendPoint(shardlog.AppendPoint(b, m.Base), m.End)
 }
 
 func (m *Vote) read(r *wire.Reader) {
+	if m.Offer != nil {
+		*m.Offer = Offer{shardlog.ReadPoint(r), lease.Instant(r.UintUpTo(math.MaxInt64))}
+	}
 	m.For, m.Trust, m.Memory = topology.Boot(r.Word()), readTrust(r), readMemory(r)
 	m.Base, m.End = shardlog.ReadPoint(r), shardlog.ReadPoint(r)
 }

@@ -122,6 +122,13 @@ type Vote struct {
 	Memory lease.Memory
 	// The voter has synced a log that runs from Base to End. See followers.onVote.
 	Base, End shardlog.Point
+	Offer     *Offer // Nil if the vote was asked for.
+}
+
+// Offer stands for the request, in a vote that an heir gets unasked. See replica/offers.go.
+type Offer struct {
+	Log   shardlog.Point // The vote is for a log that ends here.
+	Since lease.Instant  // The heir's own clock had shown this before the vote's promise began.
 }
 
 // Append carries the entries that follow Prev.

@@ -105,6 +105,10 @@ type Facts struct {
 	// lease, and may go on draining from a queue long after it has died.
 	Stale bool
 
+	// Boot sent the last heartbeat, and its own Time.Mono then showed BeatAt.
+	Boot   topology.Boot
+	BeatAt lease.Instant
+
 	Condition // As it last described itself.
 	// Quicker means that its disk and its turns are much quicker than this node's.
 	Quicker bool
@@ -305,6 +309,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	now := v.now
 	p.link.losses.noteBeat(m.Mono)
 	p.beatAt = now.Awake
+	p.Boot, p.BeatAt = p.boot, m.Mono
 	p.aliveAt = now.Awake
 	p.Alive = true
 	p.Condition = m.Condition

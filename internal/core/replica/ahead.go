@@ -59,10 +59,7 @@ func (b *earlyBid) standsBy(hope lease.Mandate, newest topology.Epoch, now lease
 // resume makes the campaign that has just begun go on from an early bid. Its voters' promises may have begun as
 // early as that bid, and last no longer than it asked.
 func (e *election) resume(b *earlyBid) {
-	c := e.campaign
-	c.timeout += c.since.Since(b.at)
-	c.since = b.at
-	c.promise = min(c.promise, e.cfg.earlyPromise())
+	e.campaign.relyOn(b.at, e.cfg.earlyPromise())
 	for _, v := range b.votes {
 		e.count(v) // They make no mandate without its own, which waits for the disk.
 	}

@@ -37,6 +37,7 @@
 //	holdback.go  the entries that the witness is not even sent
 //	lag.go       when the witness stands in
 //	ahead.go     asking for votes before a promise ends
+//	offers.go    voting for an heir before it asks
 //	handover.go  giving a shard away on purpose
 //	members.go   moving a replica to another node
 //	space.go     refusing bets for a full disk

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/message"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // election makes a replica's decisions in finding the next owner: when to stand as a
@@ -21,6 +22,7 @@ type election struct {
 	quietUntil lease.Instant  // It does not stand before then, to give another candidate time.
 	campaign   *campaign      // Its own candidacy, if it is standing.
 	early      *earlyBid      // Its bid for the next epoch, if that has gone ahead of its candidacy.
+	offers     []heldOffer    // Votes for the next epoch that have come unasked.
 	bidUpTo    topology.Epoch // The highest for which one has.
 	bid        *bid           // Another's request for a vote, held until this replica's promise runs out.
 	timeouts   lease.BackOff  // See electionTimeouts.
@@ -54,7 +56,9 @@ func newElection(cfg *Config, now lease.Instant) *election {
 type campaign struct {
 	since      lease.Instant
 	timeout    time.Duration
-	promise    time.Duration // What it asks of each voter.
+	promise    time.Duration  // What it asks of each voter.
+	promised   time.Duration  // For how long after since all of its votes bind. See relyOn.
+	log        shardlog.Point // Where the candidate's ends.
 	electorate lease.Electorate
 	unanimous  bool // It asks for the votes of replicas that are not vouched for.
 	everyone   bool // No mere majority will do. See Replica.standAgainToVouch.
@@ -74,6 +78,7 @@ type castVote struct {
 
 type bid struct {
 	*message.VoteRequest
+	offer *message.Offer // Nil unless the voter has made the request up. See offers.go.
 	from  topology.NodeID
 	boot  topology.Boot
 	epoch topology.Epoch
@@ -225,6 +230,7 @@ func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.M
 		since: now, timeout: timeout, promise: max(e.cfg.Lease, min(timeout, lease.Longest)),
 		electorate: lease.Electorate{Members: members}, unanimous: hope != lease.Majority,
 	}
+	e.campaign.promised = e.campaign.promise
 	if hope == lease.Recovery {
 		e.campaign.electorate.Permission = e.permission
 	}
@@ -256,6 +262,9 @@ func (e *election) count(v castVote) (*campaign, lease.Mandate) {
 	// A vote for an earlier boot of this node does not count. Its promise began before this
 	// campaign did, so it could run out before the lease that the campaign wins.
 	if c == nil || v.For != e.cfg.Boot || c.hasVoteOf(v.from) {
+		return nil, lease.NoMandate
+	}
+	if v.Offer != nil && !c.takesOffer(v.Offer) {
 		return nil, lease.NoMandate
 	}
 	c.votes = append(c.votes, v)
@@ -337,6 +346,13 @@ func (e *election) onFreeVoter(voter topology.NodeID, now lease.Instant, alive f
 	if needed || !c.electorate.Members.Majority(mayVote) {
 		c.timeout = 0
 	}
+}
+
+// relyOn allows for votes whose promises may have begun before the campaign did. A lease ends a tenth before
+// its promises do, so the time that has gone by since then is taken off with that much more.
+func (c *campaign) relyOn(from lease.Instant, length time.Duration) {
+	gone := min(max(c.since.Since(from), 0), lease.Longest)
+	c.promised = max(min(c.promised, min(length, lease.Longest)-(gone*10+8)/9), 0)
 }
 
 func (c *campaign) hasVoteOf(voter topology.NodeID) bool {

@@ -28,6 +28,9 @@ func (r *Replica) onReport(p *peer, epoch topology.Epoch, m *message.Report) {
 	}
 	if m.Heir != 0 && epoch == r.raft.epoch {
 		r.onHeirNamed(m.Heir, m.End)
+		if m.Heir != p.node { // An owner names itself for an election by everyone.
+			r.offerVote(m.Heir, m.End)
+		}
 	}
 	member := r.group.members.Has(p.node)
 	switch {
@@ -94,8 +97,9 @@ func (r *Replica) tickElection() {
 }
 
 // stand starts a campaign, in an epoch newer than any that this replica has heard of, or has bid for in vain.
-func (r *Replica) stand(hope lease.Mandate) {
-	newest := r.group.newestEpoch()
+func (r *Replica) stand(hope lease.Mandate) { r.standAfter(r.group.newestEpoch(), hope) }
+
+func (r *Replica) standAfter(newest topology.Epoch, hope lease.Mandate) {
 	if early := r.election.early; early.standsBy(hope, newest, r.now.Mono) {
 		r.adopt(early.epoch - 1)
 		r.standInNextEpoch(hope)
@@ -117,6 +121,8 @@ func (r *Replica) canvass(hope lease.Mandate) {
 	r.election.noteDistance(r.group.distanceToElect())
 	voters := max(r.group.syncToAwait(hope, r.log.end()), r.group.slowSyncOfMajority())
 	c := r.election.begin(r.now.Mono, r.group.members, hope, r.group.node(r.cfg.Self).LastSync+voters)
+	c.log = r.log.end()
+	r.election.countOffers(r.raft.epoch)
 	r.out.event(EventStood, "with its log at %d", r.log.last)
 
 	r.saver.sendWhenSynced(r.cfg.Self, r.outlook.voteFor(r.cfg.Boot))
@@ -161,7 +167,9 @@ func (r *Replica) considerBid() {
 	r.adopt(b.epoch)
 	r.raft.vote(b.from, b.End)
 	r.following.promiseTo(b)
-	r.saver.sendWhenSynced(b.from, r.outlook.voteFor(b.boot))
+	vote := r.outlook.voteFor(b.boot)
+	vote.Offer = b.offer
+	r.saver.sendWhenSynced(b.from, vote)
 }
 
 func (r *Replica) onVote(p *peer, epoch topology.Epoch, m *message.Vote) {
@@ -169,6 +177,9 @@ func (r *Replica) onVote(p *peer, epoch topology.Epoch, m *message.Vote) {
 	vote.noRoom = p.standing.Stalled && r.group.node(p.node).Full
 	if early := r.election.early; early != nil && epoch == early.epoch && len(early.votes) < len(r.group.members.Voters) {
 		early.votes = append(early.votes, vote)
+	}
+	if m.Offer != nil && epoch == r.raft.epoch+1 {
+		r.election.holdOffer(vote, epoch)
 	}
 	if epoch != r.raft.epoch {
 		return
@@ -209,6 +220,7 @@ func (r *Replica) part(p *parting) {
 	r.group.broadcast(report)
 	if p.heir != 0 && p.heir != r.cfg.Self {
 		r.onHeirNamed(p.heir, r.log.end())
+		r.offerVote(p.heir, r.log.end())
 	}
 }
 
@@ -235,6 +247,6 @@ func (r *Replica) standAsHeir() {
 	r.election.keepQuiet(0)
 	self := r.cfg.Self
 	if r.trust.vouched() && r.group.members.IsVoter(self) && !r.following.promise.Binds(r.now.Mono, self) {
-		r.stand(lease.Majority)
+		r.standAfter(newestEpochOfRivals(r), lease.Majority)
 	}
 }

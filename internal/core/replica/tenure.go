@@ -70,7 +70,7 @@ func unfit(why string) *parting    { return &parting{why: why, unfit: true} }
 
 // newTenure is for the winner of a campaign, whose votes were the first promises.
 func newTenure(p *parts, won *campaign) *tenure {
-	l := lease.Begin(p.cfg.Self, p.cfg.Lease, lease.Renewal{SentAt: won.since, Length: won.promise}, p.now.Mono)
+	l := lease.Begin(p.cfg.Self, p.cfg.Lease, lease.Renewal{SentAt: won.since, Length: won.promised}, p.now.Mono)
 	return &tenure{
 		env: p.env, log: p.log, saver: p.saver, trust: p.trust, group: p.group, raft: p.raft, release: p.release,
 		followers: newFollowers(p, l), lease: l, toVouch: won.everyone, noRoom: won.noRoom,

@@ -22,6 +22,8 @@ const (
 	headStart = 3 * RenewEvery
 	// bidAheadBy is how long before its promise ends a successor asks for votes. It covers a tick, and the way to the witness.
 	bidAheadBy = 40 * time.Millisecond
+	// offeredPromise goes with a vote that nobody asked for, whatever the lease. Every build must agree on it.
+	offeredPromise = 300 * time.Millisecond
 	// usualTrip is the longest round trip that headStart and electionTime allow for. See election.distance.
 	usualTrip = headStart
 	// leaveToOthersFor is how long a slow replica waits for the others to elect an owner without it.

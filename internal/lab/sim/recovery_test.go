@@ -58,3 +58,21 @@ func TestNoShardGoesHomeWhileTheWayOutIsThin(t *testing.T) {
 		t.Errorf("with the link mended it has moved %d times, with %v", trial.moves[0], trial.violation)
 	}
 }
+
+// A bet waits for the news to cross, and then for its own two crossings. One from the heir's region may have crossed in vain before.
+func TestGoingHomeCostsNoBetMoreThanOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		trial := newTrial(Cell{Layout: Layout{2, 1}}, seed, nil)
+		for _, n := range trial.site(topology.North) {
+			trial.saboteur.reboot(n, false)
+		}
+		trial.runFor(downTime + 2*time.Second)
+		back := trial.now
+		trial.load.run() // Twice as many bets, so that one meets the worst moment.
+		trial.runFor(3 * time.Second)
+		if waited := trial.longestWait(back); trial.moves[0] != 2 || waited > 90*ms || trial.violation != nil {
+			t.Errorf("seed %d: after %d moves a bet has waited for %v, with %v", seed, trial.moves[0], waited, trial.violation)
+		}
+	}
+}
