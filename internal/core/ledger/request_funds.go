@@ -7,9 +7,10 @@ import (
 
 // CreditRequest returns the Credit for a release, a payout or a reversal in a shard's log.
 func (t *Transfer) CreditRequest(from topology.ShardID) schema.Request {
+	rec := t.Record()
 	return schema.Request{
 		Op: schema.Credit, Key: t.Mirror(), Amount: t.Amount,
-		BetRequestID: t.BetRequestID, ReleaseTerms: t.ReleaseTerms, AllLeft: t.AllLeft,
-		Heard: t.Verdict(schema.Stamp{Shard: from, Epoch: t.Epoch, Serial: t.Serial}),
+		BetRequestID: rec.BetRequestID, ReleaseTerms: rec.ReleaseTerms, AllLeft: rec.AllLeft,
+		Heard: t.Verdict(from),
 	}
 }

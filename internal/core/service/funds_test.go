@@ -254,7 +254,8 @@ func TestAFullDiskFreezesEveryAccountAndTakesNothingThatHasNoBound(t *testing.T)
 	r.want("freezes of names that no account has", freezeAll("north.x"), maxOtherChanges)
 	r.want("freezes of accounts", freezeAll("north.a"), accounts)
 
-	paid := ledger.Transfer{Record: schema.Record{Key: payout(ana, "p", 5).Key, Amount: 5, Outcome: schema.Accepted}, Serial: 1}
+	record := &schema.Record{Key: payout(ana, "p", 5).Key, Position: 1, Amount: 5, Outcome: schema.Accepted}
+	paid := ledger.NewTransfer(record, ledger.Pack(record), 1, 1)
 	r.want("a credit", r.call(paid.CreditRequest(southShard)), "undecided")
 	r.want("a deposit", r.call(cashier(schema.Deposit, ana, "d", 1)), "undecided")
 }

@@ -30,7 +30,7 @@ type payments struct {
 	ahead     []call.Ref    // Bets to send ahead with the next forward.
 	expireAt  lease.Instant // No call in asking has an earlier deadline.
 	crediting waiting       // Calls that have their record. They are never dispatched.
-	debits    ledger.Unpacker
+	records   ledger.Unpacker
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
 }
 
@@ -105,7 +105,7 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 	p.asking.finish(tag)
 	switch req := &sent.Request; {
 	case req.Op == schema.Place && a.Code == call.OK:
-		sent.OtherTerms = req.PaidBy(p.debits.Unpack(a.Record), a.Stamp)
+		sent.OtherTerms = req.PaidBy(p.records.Unpack(a.Record), a.Stamp)
 	case sent.forwarded() && !c.host.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
 	case req.Op == schema.Place:
@@ -190,7 +190,7 @@ func (p *payments) answerCredited(c *calls, transfers ...*ledger.Transfer) {
 	for _, t := range transfers {
 		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(q *queued) {
 			q.Credited = true
-			c.answer(q, &t.Record, ledger.Pack(&t.Record), t.Entry)
+			c.answer(q, p.records.Unpack(t.Packed), t.Packed, t.Entry)
 		})
 	}
 }

@@ -212,8 +212,8 @@ func TestAReplicaThatHasYetToLearnOfALossShowsNoDebit(t *testing.T) {
 func TestACreditThatALossReversedCanBeMadeAgain(t *testing.T) {
 	r := newFundsRig(t)
 	credit := func(id string, epoch topology.Epoch, serial uint64) schema.Request {
-		paid := schema.Record{Key: onSouth(payout(ana, id, 5)).Key, Outcome: schema.Accepted, Amount: 5, Epoch: epoch}
-		return (&ledger.Transfer{Record: paid, Serial: serial}).CreditRequest(southShard)
+		paid := schema.Record{Key: onSouth(payout(ana, id, 5)).Key, Position: 1, Outcome: schema.Accepted, Amount: 5, Epoch: epoch}
+		return ledger.NewTransfer(&paid, ledger.Pack(&paid), serial, 1).CreditRequest(southShard)
 	}
 	r.call(credit("p", 1, 1))
 	books, first := r.service.ledger, credit("p", 1, 1)

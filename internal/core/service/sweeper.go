@@ -71,7 +71,7 @@ func sweeps(req *schema.Request) bool { return req.Op == schema.Resolve && req.H
 func newSweeper(owner *Service) *sweeper {
 	s := &sweeper{owner: owner, lanes: map[topology.ShardID]*lane{}}
 	for _, t := range owner.ledger.Funds.Transfers() {
-		age := max(0, (owner.now.Wall - t.DecidedAt).SinceUnixEpoch())
+		age := max(0, (owner.now.Wall - t.Record().DecidedAt).SinceUnixEpoch())
 		s.makeDue(chore{Transfer: t, since: owner.now.Mono.Add(-age)})
 	}
 	return s
@@ -180,7 +180,7 @@ func (s *sweeper) ask(c chore) {
 	case !s.timeIsUp(&c):
 		req = schema.Request{Op: schema.Get, Key: c.Mirror(), Local: true}
 	default:
-		req = schema.Request{Op: schema.Resolve, Key: c.Mirror(), Heard: c.Verdict(schema.Stamp{Shard: here, Epoch: c.Epoch, Serial: c.Serial})}
+		req = schema.Request{Op: schema.Resolve, Key: c.Mirror(), Heard: c.Verdict(here)}
 	}
 	c.lane.asked++
 	s.owner.ask(req, func(a *call.Answer) { s.onAnswer(c, a) })

@@ -254,8 +254,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: say where a payout's settlement is durable", "core/service/payments.go",
-		"(&t.Record), t.Entry)",
-		"(&t.Record), c.ledger.Applied())",
+		"t.Packed, t.Entry)",
+		"t.Packed, c.ledger.Applied())",
 	},
 	{
 		"Funds: pay an account that has a statement and no deposit", "core/ledger/account.go",
