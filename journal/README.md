@@ -23,6 +23,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [When a shard goes home](going-home.md): only a return that fails doubles the wait. [What the matrix still missed](what-the-matrix-missed.md), and twelve rules that were tried for it.
 - [Funds](funds.md): a bet is debited first, and stamps let an account know that a key is new.
 - [A forgotten prefix](a-forgotten-prefix.md): the first deposit ends plain bets.
+- [Limits](limits.md): counted in the account's log, by the calendar, and by a clock that a majority agrees with.
 - [The speed of funds](the-speed-of-funds.md): which bets take one round trip, and what else was tried.
 - [Reconciling](reconciling.md): after a loss, shards compare sums of their transfers, and rebuild the missing halves by themselves.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.

@@ -90,6 +90,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
 	flags.IntVar(&f.accounts, "accounts", 3_000_000, "how many accounts bet")
 	flags.BoolVar(&f.plan.Funded, "funded", false, fundedUsage)
+	flags.IntVar(&f.plan.Limits, "limits", 0, limitsUsage+" (in big-day, 1 by default)")
 	flags.BoolVar(&f.plan.AtHome, "at-home", false, atHomeUsage)
 	flags.Float64Var(&f.reads, "reads", 0, "reads a second, every tenth from the owner (default none, or in chaos --rate/20)")
 	flags.Float64Var(&f.plan.Cancels, "cancels", 0, cancelsUsage)

@@ -100,9 +100,8 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.VisitAll(func(flag *pflag.Flag) { cmd.MarkFlagsMutuallyExclusive("trace", flag.Name) })
 	cmd.Flags().BoolVar(&f.bigDay, "big-day", false, "send the traffic of homeward drill big-day, or a --part of it")
 	cmd.MarkFlagsMutuallyExclusive("big-day", "trace")
-	cmd.MarkFlagsMutuallyExclusive("big-day", "funded")
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if !slices.Contains([]string{"duration", "scale", "hot-home", "not-after", "seed"}, flag.Name) {
+		if !slices.Contains([]string{"duration", "scale", "hot-home", "not-after", "seed", "limits"}, flag.Name) {
 			cmd.MarkFlagsMutuallyExclusive("big-day", flag.Name)
 		}
 	})

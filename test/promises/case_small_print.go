@@ -77,7 +77,9 @@ func (c *Case) respellAnID() {
 
 func (c *Case) excludeAStranger() {
 	c.do("account exclude south.stranger")
-	c.do("account deposit south.stranger 500 --request-id card")
+	var deposit pb.EntryReceipt
+	c.insist("south-1", c.admin, "AccountService/Deposit", `{"account":"south.stranger","requestId":"card","amount":500}`, &deposit)
+	c.expect("exclusion-may-come-first", deposit.Entry.GetReason() == pb.Reason_REASON_ACCOUNT_FROZEN, "{%v}", deposit.Entry)
 	r := c.recordOf(`{"market":"north.newborn","account":"south.stranger","requestId":"first","bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":100}}`)
 	c.expect("exclusion-may-come-first", r.GetReason() == pb.Reason_REASON_ACCOUNT_FROZEN, "{%v}", r)
 }

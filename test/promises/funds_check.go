@@ -164,8 +164,7 @@ func (c *booksChecker) judgeEntry(key Key, e *pb.Entry) {
 		return
 	}
 	switch {
-	case e.Kind == deposit:
-		c.expect("deposits-go-on", uint8(e.Outcome) == accepted, "{%v}", e)
+	case e.Kind == deposit: // See judgeDeposit.
 	case e.Kind == withdrawal:
 		c.judgeInTime(key, e, withdrawal, e.Amount)
 		c.judgeHalts(c.spanOf(key, e), e)

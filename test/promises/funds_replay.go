@@ -91,6 +91,9 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 		if spends := e.Kind == debit || e.Kind == withdrawal; spends && !e.Rebuilt {
 			c.judgeSpending(e, s)
 		}
+		if e.Kind == deposit {
+			c.judgeDeposit(e, inForce)
+		}
 		s.money += gain(e)
 		switch {
 		case uint8(e.Outcome) != accepted:
@@ -116,6 +119,15 @@ func (c *booksChecker) isRefunded(e *pb.Entry) bool {
 	all := c.entries[entryKey(e)]
 	next := slices.Index(all, e) + 1
 	return next < len(all) && all[next].Kind == refund && !all[next].Rebuilt
+}
+
+// judgeDeposit takes the exclusions and freezes in force. Only an exclusion stops a deposit, unless that is resent after a loss.
+func (c *booksChecker) judgeDeposit(e *pb.Entry, inForce []*pb.Entry) {
+	if isExcluded := slices.ContainsFunc(inForce, func(stop *pb.Entry) bool { return stop.Status == excluded }); !isExcluded || e.Resent {
+		c.expect("deposits-go-on", uint8(e.Outcome) == accepted, "{%v}", e)
+	} else {
+		c.expect("exclusion-holds", e.Reason == pb.Reason_REASON_ACCOUNT_FROZEN, "the account was excluded before {%v}", e)
+	}
 }
 
 func (c *booksChecker) judgeSpending(e *pb.Entry, before standing) {

@@ -67,8 +67,8 @@ func (p Plan) FirstHotHome() string { return otherRegion[p.Region] }
 
 // fitsBigDay refuses a plan that the big day would have to ignore part of.
 func (p Plan) fitsBigDay() error {
-	if p.Funded || p.AtHome || p.Accounts != nil {
-		return errors.New("big-day has its own accounts, which are plain: leave out --funded, --at-home and --accounts")
+	if p.AtHome || p.Accounts != nil {
+		return errors.New("big-day has its own accounts: leave out --at-home and --accounts")
 	}
 	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.Cancels != 0
 	if setsFaults := p.FaultAt != 0 || p.Outage != 0; setsTraffic || setsFaults {

@@ -52,6 +52,9 @@ func (p Plan) settlement(w load.Workload, room time.Duration) load.Settlement {
 
 // funded reports whether the scenario funds its accounts before the clock starts.
 func (s *Scenario) funded() bool {
+	if day, ok := s.Source.(*load.BigDay); ok {
+		return day.Calm().Funded
+	}
 	w, _ := s.Source.(load.Workload)
 	return w.Funded
 }

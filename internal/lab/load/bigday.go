@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -53,7 +54,8 @@ type BigDay struct {
 	salt uint64
 }
 
-// NewBigDay takes the Duration, Seed, NotAfter and first HotHome from a workload. The hot markets' homes alternate.
+// NewBigDay takes the Duration, Seed, NotAfter, first HotHome, Funded and Limits from a workload. Funded accounts have at least one limit each.
+// The hot markets' homes alternate.
 func NewBigDay(from Workload, scale float64) (*BigDay, error) {
 	if from.Duration < time.Second || from.Duration > maxTraceLength {
 		return nil, fmt.Errorf("--duration is %v: a big day lasts from a second to 30 days", from.Duration)
@@ -61,6 +63,9 @@ func NewBigDay(from Workload, scale float64) (*BigDay, error) {
 	calm := Workload{
 		Duration: from.Duration, Seed: from.Seed, HotHome: from.HotHome, NotAfter: from.NotAfter,
 		Accounts: dayAccounts, Markets: dayMarkets + 1, Rate: dayRate, HotRate: dayHotRate, Away: 0.5,
+	}
+	if calm.Funded, calm.Limits = from.Funded, from.Limits; calm.Funded {
+		calm.Limits = cmp.Or(calm.Limits, 1)
 	}
 	if calm.NotAfter == 0 {
 		calm.NotAfter = dayNotAfter
@@ -120,6 +125,8 @@ func (d *BigDay) MarketIDs() []string {
 	}
 	return ids
 }
+
+func (d *BigDay) groundwork() []backlog { return d.calm.groundwork() }
 
 func (d *BigDay) validate() error { return d.burst.validate() }
 

@@ -10,7 +10,7 @@ import (
 // MaxLimits is how many an account can have: one for each kind and period.
 const MaxLimits = 9
 
-// limitKinds begins with those that a bet must be judged by.
+// limitKinds begins with the two that a bet is judged by, one of which is every account's first.
 var limitKinds = [...]client.LimitKind{client.LossLimit, client.StakeLimit, client.DepositLimit}
 
 // limiting returns the step that gives some accounts so many limits each, which they will not reach.
@@ -18,7 +18,7 @@ var limitKinds = [...]client.LimitKind{client.LossLimit, client.StakeLimit, clie
 func limiting(accounts, each int, account func(n int) string) backlog {
 	return backlog{what: "limits", count: accounts * each, row: func(i int) row {
 		n, nth := i/each, i%each
-		limit := history.Limit{Kind: uint8(limitKinds[nth%3]), Period: uint8(1 + (n+nth+nth/3)%3), Amount: allFunds}
+		limit := history.Limit{Kind: uint8(limitKinds[(nth+n%2)%3]), Period: uint8(1 + (n/2+nth+nth/3)%3), Amount: allFunds}
 		return limitRow(history.Key{Account: account(n), RequestID: "limit-" + strconv.Itoa(nth)}, limit)
 	}}
 }

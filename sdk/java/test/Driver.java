@@ -17,6 +17,8 @@ import com.kestrelodds.homeward.v1.Entry;
 import com.kestrelodds.homeward.v1.EntryReceipt;
 import com.kestrelodds.homeward.v1.GetBetRequest;
 import com.kestrelodds.homeward.v1.HaltRequest;
+import com.kestrelodds.homeward.v1.LimitKind;
+import com.kestrelodds.homeward.v1.LimitPeriod;
 import com.kestrelodds.homeward.v1.Market;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.MarketStatus;
@@ -31,6 +33,7 @@ import com.kestrelodds.homeward.v1.Record;
 import com.kestrelodds.homeward.v1.ReleaseBetRequest;
 import com.kestrelodds.homeward.v1.ReleaseCause;
 import com.kestrelodds.homeward.v1.ReversePayoutRequest;
+import com.kestrelodds.homeward.v1.SetAccountLimitRequest;
 import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
 import com.kestrelodds.homeward.v1.SetMarketStatusRequest;
 import com.kestrelodds.homeward.v1.SetMarketStatusesRequest;
@@ -156,6 +159,7 @@ public final class Driver {
       case "deposit":
       case "withdraw":
       case "exclude":
+      case "limit":
       case "settle-entry":
         return describe(writeEntry(words[1], patient(words), key(words), Long.parseLong(words[6])).getEntry());
       case "balance":
@@ -223,6 +227,9 @@ public final class Driver {
         return client.deposit(DepositRequest.newBuilder().setAccount(key.account()).setRequestId(id).setAmount(amount).build());
       case "withdraw":
         return client.withdraw(WithdrawRequest.newBuilder().setAccount(key.account()).setRequestId(id).setAmount(amount).build());
+      case "limit":
+        return client.setAccountLimit(SetAccountLimitRequest.newBuilder().setAccount(key.account()).setRequestId(id)
+            .setKind(LimitKind.LIMIT_KIND_DEPOSIT).setPeriod(LimitPeriod.LIMIT_PERIOD_DAY).setAmount(amount).build());
       case "exclude":
         return client.setAccountStatus(SetAccountStatusRequest.newBuilder().setAccount(key.account()).setRequestId(id)
             .setStatus(AccountStatus.ACCOUNT_STATUS_EXCLUDED).build());

@@ -8,6 +8,8 @@ import {
   HomewardError,
   InDoubtError,
   type Key,
+  LimitKind,
+  LimitPeriod,
   loadCluster,
   MarketStatus,
   Outcome,
@@ -85,6 +87,10 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
     case "deposit":
     case "withdraw":
       return describeEntry((await homeward[verb]({ account, requestId, amount: BigInt(stake) }, options)).entry);
+    case "limit": {
+      const limit = { account, requestId, kind: LimitKind.DEPOSIT, period: LimitPeriod.DAY, amount: BigInt(stake) };
+      return describeEntry((await homeward.setAccountLimit(limit, options)).entry);
+    }
     case "exclude":
       return describeEntry((await homeward.setAccountStatus({ account, requestId, status: AccountStatus.EXCLUDED }, options)).entry);
     case "settle-entry":

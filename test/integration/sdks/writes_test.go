@@ -106,7 +106,7 @@ func everyWriteInDoubt(t *testing.T, s sdk) {
 	answers := map[string]func() string{}
 	for key, verbs := range map[string]string{
 		puppetKey:         "place resolve cancel release payout",
-		"/north.ana/k":    "deposit withdraw exclude",
+		"/north.ana/k":    "deposit withdraw exclude limit",
 		"north.final//a1": "amend create create-as-read",
 	} {
 		for verb := range strings.FieldsSeq(verbs) {

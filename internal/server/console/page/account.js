@@ -15,10 +15,15 @@ function movement({ kind, amount, outcome }) {
   return `${outgoing.includes(kind) ? "−" : "+"}${money(amount)}`;
 }
 
+function what({ kind, status, limit }) {
+  if (limit) return `set ${plain(limit.kind, 2)} limit for a ${plain(limit.period, 2)} to ${limit.amount === undefined ? "none" : money(limit.amount)}`;
+  return status ? `set ${plain(status, 2)}` : plain(kind, 2);
+}
+
 const row = (e) => [
   e.position,
   e.decidedAt,
-  [e.status ? `set ${plain(e.status, 2)}` : plain(e.kind, 2), e.askedBy && `, by ${e.askedBy}`, e.rebuilt && ", rebuilt after a loss"],
+  [what(e), e.askedBy && `, by ${e.askedBy}`, e.rebuilt && ", rebuilt after a loss"],
   e.market,
   e.requestId,
   `${plain(e.outcome)}${e.reason ? `: ${plain(e.reason)}` : ""}`,

@@ -76,7 +76,7 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "get":
 		record, err := sdk.GetBet(ctx, key)
 		return describe(record), err
-	case "deposit", "withdraw", "exclude", "settle-entry":
+	case "deposit", "withdraw", "exclude", "limit", "settle-entry":
 		receipt, err := writeEntry(ctx, sdk, verb, key, must(strconv.ParseInt(words[4], 10, 64)))
 		return describeEntry(receipt.Entry), err
 	case "remaining":
@@ -143,6 +143,8 @@ func writeEntry(ctx context.Context, sdk *client.Client, verb string, key client
 		return sdk.Deposit(ctx, client.Deposit{Account: key.Account, RequestID: key.RequestID, Amount: amount})
 	case "withdraw":
 		return sdk.Withdraw(ctx, client.Withdrawal{Account: key.Account, RequestID: key.RequestID, Amount: amount})
+	case "limit":
+		return sdk.SetAccountLimit(ctx, client.LimitChange{Account: key.Account, RequestID: key.RequestID, Kind: client.DepositLimit, Period: client.Daily, Amount: amount})
 	case "exclude":
 		return sdk.SetAccountStatus(ctx, client.AccountChange{Account: key.Account, RequestID: key.RequestID, Status: client.AccountExcluded})
 	}

@@ -1,0 +1,54 @@
+# Limits on deposits, stakes and losses
+
+2027-01-10. **Stands.**
+
+- **Decision.** An account's limits are counts in its own log, by the calendar in UTC, judged with the debit by a clock that a majority agrees with.
+- **The number.** A check outside the ledger let two simultaneous bets, one in each region, break the limit of 20 customers in 20. Inside, it is none in 20.
+- **Price.** While no majority agrees on the time, a limited account cannot bet. A limit knows nothing from before it was first set.
+
+Only the chosen design was built. The other options were weighed on paper.
+
+## The count
+
+| Option | Why not |
+| --- | --- |
+| Rolling windows | They need each entry's time, or a bucket for each hour: kilobytes an account |
+| Counts for every account, so that a new limit sees the whole period | Nine counts, for accounts that may never have a limit |
+| Adding the period up from the statement when a limit is set | A cut must apply at once, and that would wait for a disk, or for a store |
+| A list of limits, with a link in each | A cache miss for each limit |
+
+Each limit is 24 bytes, and an account's lie side by side in chunks without pointers. The 4 bytes that find them were padding in the account.
+No limit keeps its period. The account has the time of its newest entry, and the counts begin again when the next one's is in another.
+
+A refund must come off only the counts that had its debit. Otherwise a bet at 23:59:59 that is refused at midnight would give the new day its stake for nothing.
+Replicas have the debit while it is open, but not when reconciling refunds it. So the refund of a limited account states its debit's position, and each limit keeps the position from which it counts.
+
+A debit that is over a limit only by open debits waits, as it does for held money. That test uses no clock, so it cannot disagree with the decision that follows it a moment later.
+
+## Whose clock
+
+An entry's `decidedAt` never decreases along a statement, so replicas count by that and read no clock. What is left is whether the owner may date an entry.
+
+| The owner's clock | Could | So |
+| --- | --- | --- |
+| Fast, alone | End a period or a cooling-off early | No majority agrees with it, and it dates nothing |
+| Disputed. Entries then get a time that most clocks have reached, which may be a day old | Count a bet in yesterday, or begin a cooling-off that is already over | Whatever turns on time is undecided. Cuts, exclusions, withdrawals and accounts without limits go on |
+| Frozen, with readings that still agree | The same, for a round trip | Rises, reopens and limited deposits wait for new readings, as a `notAfter` does |
+| Fast, with most others | End everything early, and hold the account in that period | Nothing can tell. An exclusion's end is judged by the clock and not by `decidedAt`, so an earlier jump does not shorten it |
+
+A debit does not wait for new readings: that would be a third round trip for every limited bet. The risk needs an owner that is frozen across midnight, with nobody able to replace it, and it lasts one round trip.
+
+A rise states in its entry when it applies. So nodes with different settings cannot disagree, and a change of the setting shortens no wait that has begun.
+
+## After a loss
+
+`books resend` sent deposits as any cashier does. A limit or an exclusion would now reject money that had already been taken, so it calls `ResendDeposit`, and the entry says when that made a difference.
+A new deposit to a limited account waits for the end of the hold, since its count may lack lost ones. Holding every deposit would also cover a limit that was itself lost, but would hang the command of `f1015449`.
+
+## Reading by time
+
+A statement has an anchor at every 32nd position. A read bisects those, which for a million entries is 15 reads of the log, and then reads the gap. No index by time was needed.
+
+## What should make us decide again
+
+A regulator that demands rolling windows, or local midnight. The second needs only an offset in the entry.
