@@ -177,7 +177,7 @@ func (j *jobs) read(r *shard.Read, then func()) {
 	}
 	j.catchUp.Push(&Job{Lane: Lane(r.Kind), Run: r.Run, then: func() {
 		j.catchingUp--
-		j.tokens -= int64(r.Bytes)
+		j.tokens -= int64(max(r.Bytes-r.Unpaced, 0))
 		then()
 	}})
 }

@@ -29,7 +29,9 @@ type Read struct {
 	Kind  ReadKind
 	Run   func() // Any goroutine may call it, once.
 	Bytes int    // Set by Run, for a read of old entries.
-	Brief bool   // It is one search of a few pages, so only the disk can make it long.
+	// Unpaced is how many of those only keep up with the log, and so do not count against the pace of catching up.
+	Unpaced int
+	Brief   bool // It is one search of a few pages, so only the disk can make it long.
 
 	Then func() // Finish calls it, in a later turn.
 
@@ -60,7 +62,7 @@ func (k ReadKind) WaitsForStore() bool {
 
 // readEntries starts a read of a log, and another from the stores if the disk has left the entries to them.
 // then returns Read.gotEntries.
-func (e *Effects) readEntries(kind ReadKind, log shardlog.Log, lo, hi uint64, maxBytes int, then func([]shardlog.Entry, error) bool) {
+func (e *Effects) readEntries(kind ReadKind, log shardlog.Log, lo, hi uint64, maxBytes int, then func([]shardlog.Entry, error) bool) *Read {
 	var entries []shardlog.Entry
 	var err error
 	read := &Read{Kind: kind}
@@ -78,6 +80,7 @@ func (e *Effects) readEntries(kind ReadKind, log shardlog.Log, lo, hi uint64, ma
 		}
 	}
 	e.Reads = append(e.Reads, read)
+	return read
 }
 
 // Event is something that an operator may want to know.

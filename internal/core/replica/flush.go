@@ -22,6 +22,7 @@ func (r *Replica) BeginFlush(now Time) Flush {
 func (f Flush) Applied() (news bool) {
 	r, t := f.r, f.r.tenure
 	r.release.watchLedger(r.now.Awake)
+	r.release.watchStretch(r.following.hearsOwner(), r.now.Awake)
 	if t == nil {
 		return false
 	}

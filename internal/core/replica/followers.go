@@ -137,7 +137,13 @@ func (f *followers) anyHealthy(site topology.Site) bool {
 func (f *followers) propose(kind byte, body []byte) uint64 {
 	f.raft.propose(kind, body)
 	f.ship()
-	f.lag.appended(f.log.last, shardlog.ChainedHeader+len(body), f.now.Awake)
+	size := shardlog.ChainedHeader + len(body)
+	f.lag.appended(f.log.last, size, f.now.Awake)
+	for _, p := range f.all() {
+		if p.bulk && f.group.answering(p.peer) {
+			f.raft.history.spare(size)
+		}
+	}
 	return f.log.last
 }
 
@@ -310,10 +316,12 @@ func (f *followers) probeNow(node topology.NodeID) { f.of(node).probeAt = f.now.
 func (f *followers) resume() {
 	for range 2 {
 		for _, n := range f.raft.starved() {
+			f.raft.history.readAtLeast(f.of(n).throttle.read)
 			f.raft.nudge(n)
 			f.ship()
 		}
 	}
+	f.raft.history.readAtLeast(0)
 }
 
 // forget drops what an earlier boot of a replica acknowledged, since the new one may lack it. It

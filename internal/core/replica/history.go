@@ -29,6 +29,7 @@ type history struct {
 	now    lease.Instant
 	chunks []*chunk
 	wanted int // See readAtLeast.
+	spared int // See spare.
 	// afterLoan is the entry after the last that was borrowed. The next read from there does not wait for a store again.
 	afterLoan uint64
 }
@@ -48,6 +49,10 @@ func (h *history) setTime(now lease.Instant) { h.now = now }
 
 // readAtLeast raises the bound on the reads that start from now on, for a follower that is sent one append at a time.
 func (h *history) readAtLeast(bytes int) { h.wanted = bytes }
+
+// spare notes that a follower which lags has been spared a new entry. It may be sent as many old bytes without
+// pacing, which cost no more than a follower that keeps up. So however fast a shard writes, its laggards gain.
+func (h *history) spare(bytes int) { h.spared = min(h.spared+bytes, maxAppendBytes) }
 
 // get returns some of the entries from lo up to hi, starting at lo, or none if they have
 // yet to be read. lo must lie before the tail.
@@ -102,7 +107,7 @@ func (h *history) load(kind ReadKind, lo uint64) {
 	if lo == h.afterLoan {
 		disk, h.afterLoan = withoutStores{disk}, 0
 	}
-	h.out.readEntries(kind, disk, lo, hi, maxBytes, func(entries []shardlog.Entry, err error) bool {
+	read := h.out.readEntries(kind, disk, lo, hi, maxBytes, func(entries []shardlog.Entry, err error) bool {
 		c.loading, c.usedAt = false, h.now
 		if c.cuts != h.log.cuts || lo <= h.log.base.Index {
 			return false // The entries were overwritten or trimmed during the read, so ignore even an error.
@@ -126,6 +131,10 @@ func (h *history) load(kind ReadKind, lo uint64) {
 		c.entries = entries
 		return true
 	})
+	if kind == ReadCatchUp {
+		read.Unpaced = min(h.spared, maxBytes)
+		h.spared -= read.Unpaced
+	}
 }
 
 // takeUnreadable returns where each such chunk begins, once. It is read again after tick has freed it.

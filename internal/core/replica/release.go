@@ -23,6 +23,8 @@ type release struct {
 	awaited  stamp         // The entry that the ledger should take next, and since when, by Time.Awake. Zero if there is none.
 	stuckFor time.Duration // How long it has waited to take that entry.
 
+	stretch lastStretch
+
 	unstored uint64 // See Upkeep.SetUnstored.
 	evicted  uint64 // See Upkeep.SetEvicted.
 }
@@ -95,10 +97,13 @@ func (r *release) watchLedger(now lease.Instant) {
 // that is only overloaded still takes an entry now and then.
 func (r *release) stuck() bool { return r.stuckFor > StuckAfter }
 
-// behind reports whether the ledger is too far back to give timely answers, or is stuck.
-func (r *release) behind() bool {
+// farBehind reports whether the ledger is too far back to give timely answers, or is stuck.
+func (r *release) farBehind() bool {
 	return r.stuck() || r.ledger != nil && r.applied()+BehindEntries < r.released
 }
+
+// behind reports whether calls, and the owner's commits, had better do without this replica.
+func (r *release) behind() bool { return r.farBehind() || r.stretch.on }
 
 // horizon returns the last entry that the feed and backups may read straight from the disk.
 // Entries up to it are synced and released, so no write will touch them, and they are the same

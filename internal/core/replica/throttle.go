@@ -23,6 +23,10 @@ import (
 // suspensions. A smaller one must not be cut further: among many shards it would shrink to one record, and starve its bets.
 const ampleWindow = 4 << 10
 
+// wideRead is how much of a backlog is read at a time, once its path has taken a full window. Each read takes a turn or two,
+// and a busy owner's turns are 10 ms apart. With small reads, a follower would gain least just when its shard writes most.
+const wideRead = maxAppendBytes / 2
+
 // throttle is the flow control for one follower. Its instants are of Time.Awake.
 type throttle struct {
 	on      bool
@@ -146,14 +150,14 @@ func (f *followers) transmit(p *progress, a *message.Append) {
 		crowdWaits := th.queues && f.now.Awake.Since(f.crowdAt) < CrowdReturnsIn
 		if !node.Narrow() && (caughtUp && !crowdWaits || th.window >= maxAppendBytes) {
 			// After a needless rewind, Raft would send these entries again with each probe, and nothing would hold them back.
-			*th = throttle{unsent: th.unsent || len(a.Entries) < offered, passed: true}
+			*th = throttle{unsent: th.unsent || len(a.Entries) < offered, passed: true, read: wideRead}
 		} else {
 			th.unsent = true
 		}
 	}
 	p.sent = a.Prev.Index + uint64(len(a.Entries))
-	if p.sent == f.log.last {
-		th.passed = false
+	if p.sent == f.log.last && th.passed {
+		th.passed, th.read = false, 0
 	}
 	p.sentOnBulk = a.Bulk
 	// If Raft has gone back, the append that was being timed was refused or lost, and this one stands for it. To wait

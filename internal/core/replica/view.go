@@ -104,7 +104,7 @@ func (v View) OwnerAlive() bool {
 
 // ForwardTo returns the owner to pass requests to, if they should be passed on now.
 func (v View) ForwardTo() topology.NodeID {
-	if !v.following.open || v.release.behind() { // If it is behind, the answers may be in what it has yet to apply.
+	if !v.following.open || v.release.farBehind() { // If it is behind, the answers may be in what it has yet to apply.
 		return 0
 	}
 	heldUp := v.group.node(v.cfg.Self).Delayed() || v.group.node(v.following.owner).Narrow()
