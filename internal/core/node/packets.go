@@ -54,6 +54,19 @@ type Packet struct {
 	probe *peers.Probe
 }
 
+// Channel returns the one on which it crossed its link. A packet with only a probe is on Control.
+func (p *Packet) Channel() Channel {
+	switch {
+	case len(p.Transit) > 0:
+		return p.Transit[0].Channel.Relayed()
+	case len(p.Frames) == 0:
+		return Control
+	case p.Frames[0].Via != 0:
+		return p.Frames[0].Channel.Relayed()
+	}
+	return p.Frames[0].Channel
+}
+
 // Transit is a frame for a third node. A relay does not look inside.
 type Transit struct {
 	To topology.NodeID

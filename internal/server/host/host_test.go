@@ -111,7 +111,7 @@ func TestTheBoundOnFramesStartsAfreshWithEachTurn(t *testing.T) {
 	in, events := newInbox(&node.Config{ShardsPerRegion: 1}, func() {}), new(node.Events)
 	for turn := range 3 {
 		for range 5 {
-			in.addPacket(new(node.Packet), maxFrameBytes/4)
+			in.addPacket(new(node.Packet), maxWaitingBytes/4)
 		}
 		if in.swap(events, stoppedClock); len(events.Packets) != 4 {
 			t.Fatalf("turn %d got %d frames, want the 4 that fit", turn, len(events.Packets))

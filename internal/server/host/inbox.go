@@ -17,25 +17,22 @@ const (
 	workPerTurn = 8 << 10
 	// A refusal counts as refusalWork calls. It costs half of what a decision does, and frees its sender to send another.
 	refusalWork = 32
-	// maxFrameBytes bounds the frames that wait for one turn. Further ones are dropped, as
-	// the network might have dropped them.
-	maxFrameBytes = 64 << 20
 )
 
-// inbox is where other goroutines leave events. Each turn takes all of it, but for the writes that must wait in the line.
+// inbox is where other goroutines leave events. Each turn takes all of it, but for the writes that must wait in the line, and a backlog of packets.
 type inbox struct {
 	wake   func()
 	config *node.Config
 
-	mu         sync.Mutex
-	events     node.Events
-	line       *line.Line
-	reads      call.Sorter    // They pass the line.
-	calls      int            // That have come since the last turn.
-	work       map[uint16]int // The same by token, with the refusals.
-	frameBytes int
-	gathering  bool          // See node.NextTurn.
-	taken      chan struct{} // Closed by the next swap. Nil unless somebody waits for that.
+	mu        sync.Mutex
+	events    node.Events
+	line      *line.Line
+	reads     call.Sorter    // They pass the line.
+	calls     int            // That have come since the last turn.
+	work      map[uint16]int // The same by token, with the refusals.
+	arrivals  arrivals
+	gathering bool          // See node.NextTurn.
+	taken     chan struct{} // Closed by the next swap. Nil unless somebody waits for that.
 }
 
 func newInbox(config *node.Config, wake func()) *inbox {
@@ -97,7 +94,7 @@ func (in *inbox) settle(now time.Duration, e *node.Effects, gathering bool) {
 		})
 	}
 	in.gathering = gathering
-	if madeRoom := in.line.Answered(now, e.Replies); madeRoom && !gathering {
+	if madeRoom := in.line.Answered(now, e.Replies); madeRoom && !gathering || in.arrivals.bytes() > 0 {
 		in.wake()
 	}
 	in.wakeForCalls()
@@ -111,11 +108,7 @@ func (in *inbox) wakeForCalls() {
 }
 
 func (in *inbox) addPacket(p *node.Packet, size int) {
-	in.add(func(e *node.Events) {
-		if in.frameBytes < maxFrameBytes {
-			e.Packets, in.frameBytes = append(e.Packets, p), in.frameBytes+size
-		}
-	})
+	in.add(func(*node.Events) { in.arrivals.add(p, size) })
 }
 
 // swap trades the last turn's events for the new ones. It reads the clock once it has them:
@@ -124,7 +117,8 @@ func (in *inbox) swap(e *node.Events, clock func() shard.Time) (now shard.Time, 
 	e.Reset()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	*e, in.events, in.frameBytes, in.calls = in.events, *e, 0, 0
+	*e, in.events, in.calls = in.events, *e, 0
+	e.Packets = in.arrivals.take(e.Packets)
 	now = clock()
 	e.Slabs = in.line.Advance(time.Duration(now.Mono), e.Slabs, func(slab *call.Slab, why *call.Answer) {
 		for ref := range slab.All() {
@@ -143,7 +137,7 @@ func (in *inbox) swap(e *node.Events, clock func() shard.Time) (now shard.Time, 
 func (in *inbox) backlog() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.frameBytes
+	return in.arrivals.bytes()
 }
 
 // Statement says how a token stands with the line.
