@@ -26,27 +26,10 @@ func (r *router) pickFor(region region, request Request) *endpoint {
 	return r.pick(region, book)
 }
 
-// firstForLocalRead passes over a region which has said that it cannot answer, as it does throughout a rebuild.
-// The read would end in the other region anyway, after a refusal that costs more than its answer.
-func (r *router) firstForLocalRead(usual region, book string) region {
-	t := r.table.Load()
-	shard := shardOf(book, max(t.perHome, 1))
-	reader, known := t.readers[usual][shard]
-	if hasNone := known && reader == nil; hasNone {
-		if other := t.readers[usual.other()][shard]; other != nil && other.healthy() {
-			return usual.other()
-		}
-	}
-	return usual
-}
-
 // updateReaders maps a shard to nil if only the other region can answer for it. It leaves out a shard whose owner the
 // node does not hear, since that node may be the one which is cut off, and a shard whose reader this client was not given.
 func (t *table) updateReaders(region region, status *Status) {
-	here := make(map[string]bool)
-	for _, n := range status.Nodes {
-		here[n.Name] = n.Site == region.String()
-	}
+	here := namesIn(region, status)
 	readers := make(map[shard]*endpoint, len(status.Routes))
 	for _, route := range status.Routes {
 		shard, ok := parseShard(route.Shard)

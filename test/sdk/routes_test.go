@@ -246,3 +246,20 @@ func TestATunnelOnTheNodesOwnPortProvesNothingOfTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestABetPassesOverARegionThatIsCatchingUp(t *testing.T) {
+	north1, south1 := topology.Node(topology.North, 1), topology.Node(topology.South, 1)
+	for want, entrances := range map[string][]topology.NodeID{"north-1": {north1, south1}, "south-1": {south1}} {
+		simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+			f.restate.Store(new(func(s *node.Status) {
+				for i := range s.Routes {
+					s.Routes[i].Owner, s.Routes[i].Entrances = south1, entrances
+				}
+			}))
+			c := f.connect(o)
+			must(t, (<-send(t, c, client.Call{Request: bet("north.m"), Via: "north"})).Err)
+			time.Sleep(time.Second)
+			wantArrivals(t, f, map[string]int{want: 1})
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
 // refreshEvery is the SDK's. Routes only save a hop, because any node takes any request.
@@ -21,7 +22,8 @@ type routes []route
 
 type route struct {
 	entrance, reader *node // Nil if it is not known.
-	unreadable       bool  // Only the other region can answer a local read, as during a rebuild.
+	// Only the other region has a replica for local reads, or for bets, as during a rebuild.
+	unreadable, unwritable bool
 }
 
 // followRoutes learns each region's routes now, and keeps them fresh. It returns the number of shards in a home.
@@ -77,6 +79,7 @@ func (c *Cluster) refresh(ctx context.Context, r region, turn int) error {
 		case told.Owner != "":
 			reader := c.named(r, told.Readers)
 			*known = route{entrance: entrance, reader: reader, unreadable: reader == nil && len(told.Readers) > 0}
+			known.unwritable = entrance == nil && len(told.Entrances) > 0
 		case status.Ready && entrance != nil: // One that is cut off hears no other replica, and so names itself.
 			known.entrance = entrance
 		}
@@ -107,6 +110,21 @@ func (c *Cluster) routeOf(r region, shard int) route {
 		return (*known)[shard]
 	}
 	return route{}
+}
+
+// firstThatServes is the SDK's: it passes over a region which has said that it has no replica for a bet or a local read.
+func (c *Cluster) firstThatServes(usual region, shard int, op history.Op) region {
+	var instead *node
+	switch own, other := c.routeOf(usual, shard), c.routeOf(usual.other(), shard); {
+	case op == history.ReadLocal && own.unreadable:
+		instead = other.reader
+	case op == history.Place && own.unwritable:
+		instead = other.entrance
+	}
+	if instead != nil && !instead.silent() {
+		return usual.other()
+	}
+	return usual
 }
 
 // nodeFor returns a shard's entrance or reader in a region, or else another node there that answers, or nil.

@@ -77,12 +77,7 @@ func (ss *streams) streamFor(p *pending, r region) *stream {
 func (ss *streams) begin(p *pending) {
 	shard, _ := topology.ShardOf(p.Market, ss.perHome)
 	p.shard = uint16(indexOf(shard, ss.perHome))
-	if c := ss.sender.cluster; p.Op == history.ReadLocal && c.routeOf(p.next, int(p.shard)).unreadable {
-		// The read would end in the other region anyway, after a refusal that costs more than its answer.
-		if reader := c.routeOf(p.next.other(), int(p.shard)).reader; reader != nil && !reader.silent() {
-			p.next = p.next.other()
-		}
-	}
+	p.next = ss.sender.cluster.firstThatServes(p.next, int(p.shard), p.Op)
 	ss.advance(p)
 }
 
