@@ -513,9 +513,9 @@ var plainBugs = []bug{
 		"false",
 	},
 	{
-		"Count the inbox's frames from boot", "server/host/inbox.go",
-		"*e, in.events, in.frameBytes, in.calls = in.events, *e, 0, 0",
-		"*e, in.events, in.calls = in.events, *e, 0",
+		"Count the inbox's frames from boot", "server/host/arrivals.go",
+		"\t\ta.waiting[p.channel] -= p.size\n",
+		"",
 	},
 	{
 		"Never give a copy job's place back", "core/node/disk.go",

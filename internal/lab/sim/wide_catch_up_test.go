@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // finalWrites is the bytes a second that 25,000 bets add to a shard's log.
@@ -61,4 +63,21 @@ func (s *story) writeLongBets(at *machine, count int) (bytes int) {
 	}
 	s.play("run 1s")
 	return bytes
+}
+
+// The owner may read less for laggards than its shard writes. The replica must gain all the same,
+// and be sent no call until it has.
+func TestAReplicaThatGainsSlowlyIsBehindUntilItIsLevel(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t, lease: 200 * ms, catchUp: 20 << 10}
+	s.play("cluster 1+1+1\ncut north from south,witness\nuntil south-1 serving")
+	owner, laggard := s.nodes("south-1")[0], s.nodes("north-1")[0]
+	defer s.betEvery(ms/2, owner)()
+	s.play("run 3s\nmend north")
+	s.wait(func() bool { return statusOf(laggard).Role == shard.Behind })
+	s.wait(func() bool { return statusOf(laggard).Role == shard.Following })
+	const entriesIn100ms = 40
+	if lacks := int(statusOf(owner).Released) - int(statusOf(laggard).Applied); lacks > entriesIn100ms {
+		t.Errorf("it takes calls while it lacks %d entries", lacks)
+	}
 }
