@@ -1,6 +1,6 @@
 # A failover inside the 400 ms
 
-2027-01-05. This stands. It overtakes the recovery times in [speed on separate machines](speed-on-separate-machines.md).
+2027-01-05. This stands. [Early bids](changes-of-owner.md) have since been built. It overtakes the recovery times in [speed on separate machines](speed-on-separate-machines.md).
 
 - **Decision:** a new owner takes each vote as an acknowledgement, and sends its first batch with its grant. With [a lease of 200 ms](lease-length.md), a failover is that lease and two round trips.
 - **The number:** when a region dies at the peak, p99.9 of all bets is 350 to 392 ms in ten runs, where it was about 610.

@@ -1,6 +1,6 @@
 # When a shard goes home
 
-2027-01-05. This stands. It replaces the doubled wait of [one view](one-view.md).
+2027-01-05. This stands, with [further conditions](changes-of-owner.md#going-home). It replaces the doubled wait of [one view](one-view.md).
 
 - **Decision:** only a return that fails doubles the wait before the next. A shard that has failed over does not go back over a link that is relayed or was lately cut, nor to a node whose uplink is worse than its neighbour's.
 - **The number:** of the [matrix](matrix.md)'s cells that leave a safe majority, 14 missed a limit, and [none did](what-the-matrix-missed.md#where-it-stands) with these rules.

@@ -15,6 +15,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [On busy machines, the limits on time are missed](busy-machines-miss-the-limits.md)
+- [A region that turns slow costs more than one that dies](stepping-aside-is-slower-than-dying.md)
 - [Detours by way of a thin witness crowd out its own copy](detours-crowd-a-thin-witness.md)
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)

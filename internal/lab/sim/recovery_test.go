@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // longestWait returns that of the bets that were due since some time. One that is undecided counts for as long as it has waited.
@@ -35,17 +36,35 @@ func TestAStarvedRegionCostsOneStallAndAStandIn(t *testing.T) {
 	})
 }
 
+// newThinWayOut leaves North less bandwidth to the other sites than the two copies of its log need.
+func newThinWayOut() *trial {
+	trial := newTrial(Cell{Layout: Layout{2, 1}}, 0, nil)
+	leavesNorth := func(from, to topology.NodeID) bool {
+		return from.Site() == topology.North && to.Site() != topology.North
+	}
+	narrow(trial.saboteur.linksWhere(leavesNorth), peakBytes*4/5)
+	return trial
+}
+
+func TestAThinWayOutCostsNoMoreThanADeadRegion(t *testing.T) {
+	t.Parallel()
+	if knownissue.StillFails(t, "stepping-aside-is-slower-than-dying", `a bet waited for`) {
+		return
+	}
+	trial := newThinWayOut()
+	began := trial.now
+	if trial.runFor(grace); trial.longestWait(began) >= waitLimit {
+		t.Errorf("a bet waited for %v", trial.longestWait(began))
+	}
+}
+
 // Only the way out of North is thin. So its replicas keep up, and its links look well once its shard has left.
 func TestNoShardGoesHomeWhileTheWayOutIsThin(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long")
 	}
 	t.Parallel()
-	trial := newTrial(Cell{Layout: Layout{2, 1}}, 0, nil)
-	leavesNorth := func(from, to topology.NodeID) bool {
-		return from.Site() == topology.North && to.Site() != topology.North
-	}
-	narrow(trial.saboteur.linksWhere(leavesNorth), peakBytes*4/5)
+	trial := newThinWayOut()
 	trial.runFor(grace)
 	settled := trial.now
 	trial.runFor(25 * time.Second)

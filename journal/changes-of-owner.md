@@ -1,0 +1,81 @@
+# Changes of owner, near their roofline
+
+2027-01-10. **Stands.** It adds to [a failover inside the 400 ms](failover.md) and [when a shard goes home](going-home.md).
+
+- **Decision:** votes are asked for before they can be given, and given to an heir before it asks. A starved owner leaves after one stall. A shard goes home only outside a burst, and over links that have carried its load.
+- **The number:** in the simulator, a failover takes at most 315 ms where it took 335, and the slowest bet of a move home 79 ms where it took 115.
+- **Price:** two kinds of vote that Raft does not have, each with a model. A pause of over 170 ms now always moves a shard, where it did by chance. A region with a thin way out keeps that full.
+
+## A failover
+In ms after North dies, with the witness 25 ms away. The last renewal left up to 25 ms before the death, and this is the worst case.
+
+| | Before | Now | It cannot be sooner, because |
+| --- | ---: | ---: | --- |
+| The successor asks for votes | 220 | 180 | |
+| Its promise ends, and it stands | 218 | 218 | The lease must bear a pause of 150 ms, a period of 25 and a tick |
+| The witness's promise ends, and it votes | 245 | 225 | The same |
+| It is elected, and decides | 272 | 252 | The vote must cross |
+| With a deadline, it decides | 322 | 252 | |
+| The first answers | 325 | 305 | The batch must reach the witness, and its acknowledgement return |
+
+The oldest bet was due about 22 ms before the death, and p99.9 leaves out the first 14 ms of such bets. So the roofline of `fault_p999_ms` at the peak is 288 to 313, by the phase of the renewals.
+Clients have sent their bets to South again after 120 ms, so the resend is not on the way.
+
+| Option | Built | |
+| --- | --- | --- |
+| **Ask before the promise ends, in an epoch that is not yet saved** | Yes | 20 ms. Voters already held a request until they were free, so older builds take part. `early.pml` finds a lost entry without either of its rules |
+| **Ask for the time with the votes** | Yes | 50 ms for bets with a deadline. It first failed at three phases in 24: a heartbeat that came just after the answer moved the moment of the reading back by a millisecond |
+| A lease of 175 ms, renewed twice as often | No | 19 ms on average, for twice the renewals and no slack in a pause of 150 ms |
+| Send the first batch before the election ends. The witness knows that its vote is the last one needed | No | 33 ms. The candidate and its neighbour would have to hold entries outside their logs, which the Raft library cannot |
+
+## A hand-over
+The owner stops at 0. A bet from the heir's region may have left 18 ms earlier, and is dropped.
+
+| | Before | Now |
+| --- | ---: | ---: |
+| The heir hears, and stands | 18 | 18 |
+| It is elected | 57 | 22 |
+| The bets in its own region are answered | 94 | 59 |
+| Those that wait in the other have been forwarded, and are answered | 112 | 77 |
+
+Every voter hears of the hand-over, so it votes at once. In five timings of 2+2+1 the slowest bet waited 74 to 79 ms. At first two of those took 115: a neighbour's report of the new epoch
+overtook the end of the log, and the heir stood in the epoch after it.
+
+Two cases of 2+2+3 are slower. Bets that the old owner had in flight take up to 110 ms, since a new owner names no partner until it has had a report. With a deadline, those that were waiting for its clock take 152.
+We did not build forwarding to the heir before it is elected, which would take 35 ms off the second. A hand-over between neighbours still waits for the other region's votes.
+
+## A starved owner
+`homeward fault slow` stops a node for 180 ms in every 200. That is just short of a lease, so the owner woke, renewed, and stalled again before it stepped aside.
+These are the slowest bets in the first 3 s, in the simulator, in six timings before and ten after.
+
+| | One node | A whole region |
+| --- | --- | --- |
+| Before | 285 to 510 | 459 to 683 |
+| It steps aside after a pause of 175 ms, if its lease has lapsed | 181 to 383 | 311 to 755 |
+| **After 170 ms, whatever its lease. Nobody waits for a rival that has missed two reports** | 181 to 362 | 311 to 437 |
+
+A clock that ran 4% slow made the 180 ms look like 173. And South gave a head start to North's other node, whose last report looked sound. The owner acts only if a replica elsewhere is seeking a successor, so a pause of every node moves nothing.
+It hands over if such a replica has its whole log. That also holds with the witness dead, where it could not step aside.
+
+An owner that woke from a long pause could also depose its successor, since it counted on a vote from a report that had waited in its socket. Such a report is now passed over.
+
+## Going home
+**In a burst.** A node compares the bytes that its logs take now with their average over 20 s. Half as much again is a burst, so one of 2.5 times the peak holds shards back for 12 s, and any load that lasts becomes the usual one.
+We did not build a limit on the rate, since no node knows what it could carry. A shard also waits while the heir's node is catching up, or the path to it was lately full.
+
+**Over a thin link.** A link that is thin both ways keeps its region behind, and no shard went home over one. But if only the way out is thin, the region keeps up, and its idle links look well.
+In the simulator the shard then moved 3 to 7 times in a minute, and most returns cost bets 0.7 to 1.4 s. On real processes one cost 2.4 s.
+
+| Option | Built | |
+| --- | --- | --- |
+| A longer doubling | No | A shard must be home 10 s after the link is mended |
+| Move the smallest shard first | No | It fits, and proves nothing of the hot one |
+| **While a node has stepped aside for its links, it sends back every entry that it takes** | Yes | It is well again once that has made no queue for 1.5 s. The shard moved once, at every rate from a tenth to one and a half times the peak's log |
+
+The echo is about what an owner would send. At 2.2 times the log it passes, and the shard still moves up to 7 times, since a stand-in then adds a third copy.
+While the link is thin the echo keeps it full. So the witness stands in, and bets that enter in that region take 245 ms, where they took 160 to 240.
+
+**Just after starving.** We could not make bets wait for 2 s there, in the simulator or on real processes at up to 33,000 bets a second.
+
+## Decide again if
+The witness is so far away that 40 ms no longer covers the way to it, or bursts last for longer than 12 s.
