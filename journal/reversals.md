@@ -24,4 +24,14 @@ Its price: a customer can owe money in a healthy cluster, and the escrow holds t
 - **`market resettle` keeps no state.** Its file is all the payouts that should stand, so it reverses the others and pays what is new. `--wrong` is to those what [`--total`](repeats-in-files.md) is to a file: without it, a file that was cut off, or that forgot the cash-outs, would take back sound payouts.
 - **`books resend` sends a corrected market's lines in rounds.** No one order of kinds works: a wrong payout comes before the withdrawal that spent it, that before the reversal, and that before the right payout.
 
+## Measured
+
+All on two shared cores, one run each. A reversal costs the nodes about 99 µs of CPU, against a payout's 53: it must also find its payout, which is an old key. `market resettle` of 100,000 took 14.5 s, and paying them had taken 6.8 s.
+
+| `drill --rate 30000` | Reversals a second | Result |
+| --- | --- | --- |
+| `resettle --scale 0.02` | 2,000 | 20,000 reversed and paid again. Their p99 was 525 ms, through the loss of their region |
+| `resettle --scale 0.05` | 5,000 were due, and 3,600 made | The audit passed. The cores were full before the fault, and a reversal waited 12.6 s, which fails the drill |
+| `payout --scale 0.05` | | It kept up, on the same cores |
+
 Decide again if operators need to reverse part of a payout, or to let a customer bet while in debt.

@@ -24,6 +24,7 @@ List all that your own records have as accepted, from a little before the loss, 
 first request ids. The file is CSV, with the columns ` + resend.Header + `.
 A kind is ` + resend.Kinds + `.
 A release needs the columns bet_request_id and cause, and no amount if it asked for all.
+A reversal needs the column payout_request_id, and no amount.
 Take --lines from whatever made the file. A count of the file itself proves nothing.`,
 		Example: `  homeward books resend since-noon.csv --lines 6
   homeward books resend --nothing`,

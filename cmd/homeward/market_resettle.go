@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +25,9 @@ exit code is 0 only if the reversal was accepted. It needs the role settling.`,
 		Args:    wantArgs(3, 3),
 	}
 	requestID := cmd.Flags().String("request-id", "", "the reversal's `id` (default that of the payout)")
+	refuseEmpty(cmd, "request-id")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
-		reversal := client.Reversal{Market: args[0], Account: args[1], RequestID: args[2], PayoutRequestID: args[2]}
-		if cmd.Flags().Changed("request-id") {
-			reversal.RequestID = *requestID
-		}
+		reversal := client.Reversal{Market: args[0], Account: args[1], RequestID: cmp.Or(*requestID, args[2]), PayoutRequestID: args[2]}
 		receipt, err := c.ReversePayout(ctx, reversal)
 		if err != nil {
 			return explainDoubt(err)

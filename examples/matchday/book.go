@@ -1,27 +1,25 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 )
 
-const commissionPercent = 2
-
 // book matches one market. It sees nothing but that market's records, not even a clock. So
-// any two books make the same matches, and ask for the same releases and payouts under the same keys.
+// any two books make the same matches, and ask for the same releases, payouts and reversals under the same keys.
 type book struct {
 	market string
+	house  string               // The account that takes the commission.
 	delay  time.Duration        // For which a bet in play waits.
-	move   func(client.Request) // Asks for a release or a payout.
+	move   func(client.Request) // Asks for a release, a payout or a reversal.
 
 	orders  map[bettor]*order
 	delayed []*order // Oldest first.
 	resting map[offer][]*order
 	matches []match
-	settled bool
+	result
 }
 
 type bettor struct{ account, requestID string }
@@ -34,7 +32,6 @@ type offer struct {
 type order struct {
 	bettor
 	offer
-	position  uint64
 	due       time.Time // When its delay ends.
 	unmatched int64     // Of its stake.
 	// Of its liability: what no match has taken, and what they have.
@@ -49,25 +46,28 @@ type match struct {
 // winnings are the backer's, and so what the layer risks.
 func (m match) winnings() int64 { return m.stake * int64(m.back.price-100) / 100 }
 
-func newBook(market string, delay time.Duration, move func(client.Request)) *book {
-	return &book{market: market, delay: delay, move: move, orders: map[bettor]*order{}, resting: map[offer][]*order{}}
+func newBook(market, house string, delay time.Duration, move func(client.Request)) *book {
+	return &book{market: market, house: house, delay: delay, move: move, orders: map[bettor]*order{}, resting: map[offer][]*order{}}
 }
 
 // apply takes the market's next record.
 func (b *book) apply(r *client.Record) {
 	now := r.DecidedAt.AsTime()
 	b.endDelays(now)
+	if r.Status == client.Closed {
+		b.declare(r)
+	}
 	if r.Outcome != client.Accepted {
 		return
 	}
 	switch r.Kind {
 	case client.KindBet:
 		if r.Ref != "" {
-			return // A leg of an accumulator is the house's to take.
+			return // The house takes these, such as the legs of an accumulator.
 		}
 		o := &order{
 			bettor: bettor{r.Account, r.RequestId}, offer: offer{r.Bet.Selection, r.Bet.Price, r.Bet.Side == client.Back},
-			position: r.Position, due: now.Add(b.delay), unmatched: r.Bet.Stake, free: r.Liability,
+			due: now.Add(b.delay), unmatched: r.Bet.Stake, free: r.Liability,
 		}
 		b.orders[o.bettor], b.delayed = o, append(b.delayed, o)
 		b.endDelays(now)
@@ -77,6 +77,8 @@ func (b *book) apply(r *client.Record) {
 		}
 	case client.KindChange:
 		b.change(r)
+	case client.KindPayout, client.KindReversal:
+		b.moved(r)
 	}
 }
 
@@ -89,11 +91,6 @@ func (b *book) change(r *client.Record) {
 	case r.Status == client.Suspended: // A goal. Whoever is still waiting may have seen it.
 		for _, o := range b.delayed {
 			b.finish(o, client.Void)
-		}
-	case r.Status == client.Closed:
-		var winner uint32
-		if _, err := fmt.Sscanf(r.RequestId, closeID, &winner); err == nil {
-			b.settle(winner)
 		}
 	}
 }
@@ -150,30 +147,7 @@ func (b *book) void(selection uint32) {
 
 func (b *book) release(o *order, part string, amount int64, cause client.ReleaseCause) {
 	if amount > 0 {
-		id := fmt.Sprint(part, ".", o.position)
+		id := part + "." + o.requestID // Not its position, which a salvage may give to another bet.
 		b.move(client.Release{Market: b.market, Account: o.account, RequestID: id, BetRequestID: o.requestID, Cause: cause, Amount: amount})
 	}
-}
-
-// settle gives each match's two stakes to its winner, less commission.
-func (b *book) settle(winner uint32) {
-	for _, o := range b.orders {
-		b.finish(o, client.Lapsed)
-	}
-	owed := map[string]int64{}
-	for _, m := range b.matches {
-		account, risked, won := m.lay.account, m.winnings(), m.stake
-		if m.back.selection == winner {
-			account, risked, won = m.back.account, m.stake, m.winnings()
-		}
-		commission := won * commissionPercent / 100
-		owed[account] += risked + won - commission
-		owed["house"] += commission
-	}
-	for account, amount := range owed {
-		if amount > 0 {
-			b.move(client.Payout{Market: b.market, Account: account, RequestID: "settlement", Amount: amount})
-		}
-	}
-	b.settled = true
 }

@@ -1,6 +1,8 @@
 // A match day at an exchange: a crowd, a trading desk, and a matcher in each region. See docs/settling.md.
 //
-//	go run ./examples/matchday -rate 1000 -for 20s .homeward/cluster.json
+//	go run ./examples/matchday -rate 1000 -for 20s FOLDER
+//
+// The folder has a cluster file for each role that the day needs, such as bets.json.
 package main
 
 import (
@@ -9,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +22,7 @@ import (
 func main() {
 	rate, length := flag.Int("rate", 1000, "orders a second"), flag.Duration("for", 20*time.Second, "how long the crowd bets")
 	flag.Parse()
-	err := errors.New("give a positive -rate and -for, and then a cluster.json")
+	err := errors.New("give a positive -rate and -for, and then a folder with a cluster file for each role: see docs/settling.md")
 	if flag.NArg() == 1 && *rate > 0 && *length > 0 {
 		err = run(flag.Arg(0), *rate, *length)
 	}
@@ -29,29 +32,35 @@ func main() {
 	}
 }
 
-func run(clusterFile string, rate int, length time.Duration) error {
-	cluster, err := client.LoadCluster(clusterFile)
-	if err != nil {
-		return err
-	}
-	in := map[string]*client.Client{}
-	for _, region := range []string{"north", "south", ""} {
-		if in[region], err = client.New(cluster, client.Options{Region: region}); err != nil {
-			return err
-		}
-		defer in[region].Close()
-	}
+func run(folder string, rate int, length time.Duration) error {
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	d := &day{homeward: in[""], prefix: fmt.Sprint("north.day", time.Now().UnixMilli(), "."), fail: fail}
+	d := &day{name: fmt.Sprint("day", time.Now().UnixMilli()), fail: fail}
+	var inNorth, inSouth *client.Client
+	for _, c := range []struct {
+		client       **client.Client
+		role, region string
+	}{
+		{&d.bets, "bets", ""}, {&d.trading, "trading", ""}, {&d.settling, "settling", ""}, {&d.cashier, "cashier", ""}, {&d.compliance, "compliance", ""},
+		{&inNorth, "settling", "north"}, {&inSouth, "settling", "south"},
+	} {
+		cluster, err := client.LoadCluster(filepath.Join(folder, c.role+".json"))
+		if err != nil {
+			return err
+		}
+		if *c.client, err = client.New(cluster, client.Options{Region: c.region}); err != nil {
+			return err
+		}
+		defer (*c.client).Close()
+	}
 	if err := d.open(ctx); err != nil {
 		return err
 	}
 
 	var north, south map[string]*book
 	var running sync.WaitGroup
-	running.Go(func() { north = d.follow(ctx, in["north"]) })
-	running.Go(func() { south = d.follow(ctx, in["south"]) })
+	running.Go(func() { north = d.follow(ctx, inNorth) })
+	running.Go(func() { south = d.follow(ctx, inSouth) })
 	running.Go(func() { d.crowd(ctx, rate, length) })
 	if err := d.play(ctx, length); err != nil {
 		fail(err)
@@ -66,16 +75,20 @@ func run(clusterFile string, rate int, length time.Duration) error {
 func (d *day) play(ctx context.Context, length time.Duration) error {
 	began := time.Now()
 	fmt.Println("Kick-off.")
-	for quarter, event := range []struct {
+	for _, event := range []struct {
+		minute time.Duration
 		happen func(context.Context) error
 		news   string
 	}{
-		{d.goal, "A goal: the bets that were in their delay are void."},
-		{d.withdrawHorse, "A non-runner: every bet on it is void."},
-		{d.accumulator, "An accumulator met the non-runner, and its other legs were unwound."},
-		{d.fullTime, "Full time."},
+		{10, d.limit, "A bet over its customer's limit is rejected."},
+		{22, d.goal, "A goal: the bets that were in their delay are void."},
+		{40, d.withdrawHorse, "A non-runner: every bet on it is void."},
+		{55, d.accumulator, "An accumulator met the non-runner, and its other legs were unwound."},
+		{70, d.cashOut, "A customer cashes out."},
+		{90, d.fullTime, "Full time."},
+		{90, d.correct, "The result was wrong: its payouts are reversed, and the other side is paid."},
 	} {
-		time.Sleep(length*time.Duration(quarter+1)/4 - time.Since(began))
+		time.Sleep(length*event.minute/90 - time.Since(began))
 		if err := event.happen(ctx); err != nil {
 			return err
 		}
@@ -90,7 +103,7 @@ func (d *day) check(ctx context.Context, north, south map[string]*book) error {
 		if !slices.EqualFunc(north[m.id].matches, south[m.id].matches, sameMatch) {
 			return fmt.Errorf("the matchers disagree on %s", m.id)
 		}
-		reading, err := d.homeward.ReadMarket(ctx, client.Read{Market: m.id})
+		reading, err := d.trading.ReadMarket(ctx, client.Read{Market: m.id})
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 )
 
-// maxMoves bounds the releases and payouts that a matcher has in flight.
+// maxMoves bounds the releases, payouts and reversals that a matcher has in flight.
 const maxMoves = 20_000
 
 // follow runs a matcher until every market is settled, and returns its books.
@@ -27,9 +27,9 @@ func (d *day) follow(ctx context.Context, homeward *client.Client) map[string]*b
 	}
 	books := map[string]*book{}
 	for _, m := range d.markets {
-		books[m.id] = newBook(m.id, m.delay, move)
+		books[m.id] = newBook(m.id, d.house(), m.delay, move)
 	}
-	for page, err := range homeward.ReadFeed(ctx, client.Feed{Prefix: d.prefix, AllKinds: true, Follow: true}) {
+	for page, err := range homeward.ReadFeed(ctx, client.Feed{Prefix: d.prefix(), AllKinds: true, Follow: true}) {
 		if err != nil {
 			d.fail(err)
 			break
@@ -37,7 +37,7 @@ func (d *day) follow(ctx context.Context, homeward *client.Client) map[string]*b
 		for _, r := range page.Records {
 			books[r.Market].apply(r)
 		}
-		if !slices.ContainsFunc(d.markets, func(m market) bool { return !books[m.id].settled }) {
+		if !slices.ContainsFunc(d.markets, func(m market) bool { return !books[m.id].hasPaid(m.results) }) {
 			break
 		}
 	}
@@ -45,5 +45,5 @@ func (d *day) follow(ctx context.Context, homeward *client.Client) map[string]*b
 }
 
 func sameMatch(a, b match) bool {
-	return a.back.position == b.back.position && a.lay.position == b.lay.position && a.stake == b.stake
+	return a.back.bettor == b.back.bettor && a.lay.bettor == b.lay.bettor && a.stake == b.stake
 }

@@ -20,14 +20,15 @@ import (
 )
 
 const (
-	// Header names the columns that a file must have. A release needs bet_request_id and cause too, a limit needs limit and period, and an exclusion may have until.
+	// Header names the columns that a file must have. A release needs bet_request_id and cause too, a reversal needs payout_request_id,
+	// a limit needs limit and period, and an exclusion may have until.
 	Header = "kind,market,account,request_id,amount"
 	// Kinds lists what a line may be.
-	Kinds = "close, void, suspend, exclude, freeze, limit, deposit, release, payout or withdrawal"
+	Kinds = "close, void, suspend, exclude, freeze, limit, deposit, release, payout, reversal or withdrawal"
 )
 
 var table = input.Table{
-	Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome", "limit", "period", "until"}, Figure: "amount",
+	Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome", "limit", "period", "until", "payout_request_id"}, Figure: "amount",
 	Kinds: strings.Split(strings.Replace(Kinds, " or ", ", ", 1), ", "),
 }
 
@@ -47,7 +48,7 @@ type File struct {
 }
 
 // row is one line's fields.
-type row struct{ kind, market, account, requestID, amount, bet, cause, outcome, limit, period, until string }
+type row struct{ kind, market, account, requestID, amount, bet, cause, outcome, limit, period, until, payout string }
 
 // Read reads a file as a spreadsheet saves it, and holds it in memory. An error names its line.
 //
@@ -62,7 +63,7 @@ func Read(from io.Reader, listed int) (*File, error) {
 	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, kinds: map[int]string{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
-		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], fields[9], fields[10]}
+		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], fields[9], fields[10], fields[11]}
 		request, err := r.parse()
 		if err != nil {
 			return err
@@ -101,6 +102,10 @@ func (r row) parse() (request client.Request, err error) {
 		return nil, fmt.Errorf("kind %.40q takes no limit or period: to set a limit, give the kind limit", r.kind)
 	case r.kind != "exclude" && r.until != "":
 		return nil, errors.New("only an exclusion has until: leave it empty")
+	case r.kind != "reversal" && r.payout != "":
+		return nil, errors.New("only a reversal has payout_request_id: leave it empty")
+	case r.kind == "reversal" && r.amount+r.bet+r.cause != "":
+		return nil, errors.New("a reversal returns the whole payout that its payout_request_id names, so it takes no amount, bet_request_id or cause")
 	case r.kind == "limit":
 		return r.parseLimit()
 	}
@@ -140,6 +145,9 @@ func (r row) parse() (request client.Request, err error) {
 		check.Op, request = schema.Withdraw, client.Withdrawal{Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "payout":
 		check.Op, request = schema.PayOut, client.Payout{Market: r.market, Account: r.account, RequestID: r.requestID, Amount: amount}
+	case "reversal":
+		check.Op, check.BetRequestID = schema.ReversePayout, r.payout
+		request = client.Reversal{Market: r.market, Account: r.account, RequestID: r.requestID, PayoutRequestID: r.payout}
 	case "release":
 		cause := client.ReleaseCause(pb.ReleaseCause_value["RELEASE_CAUSE_"+strings.ToUpper(r.cause)])
 		check.Op, check.BetRequestID, check.ReleaseCause = schema.Release, r.bet, schema.ReleaseCause(cause)

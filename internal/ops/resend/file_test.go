@@ -36,6 +36,8 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		"void,north.oaks,,v1,,b1,,":                "a whole market or account",
 		"void,north.oaks,,v1,,,void,":              "a whole market or account",
 		"freeze,,north.ana,part,100,,,":            "a whole market or account",
+		"reversal,north.final,north.ana,u,5,,,":    "the whole payout",
+		"reversal,north.final,north.ana,u,,,,":     "payoutRequestId",
 		"close,north.oaks,,,,,,":                   "requestId",
 		"release,north.final,north.ana,r2,5,b1,,":  "cause",
 	} {

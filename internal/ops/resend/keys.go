@@ -32,7 +32,7 @@ func ofMarket(key client.Key) client.Request  { return client.Read{Market: key.M
 func ofAccount(key client.Key) client.Request { return client.AccountRead{Account: key.Account} }
 
 func (s *sender) checkMarkets(ctx context.Context) error {
-	return s.eachRead(ctx, s.requests("close", "void", "suspend", "release", "payout"), ofMarket, func(r client.Result, keys []client.Key) error {
+	return s.eachRead(ctx, s.requests("close", "void", "suspend", "release", "payout", "reversal"), ofMarket, func(r client.Result, keys []client.Key) error {
 		if r.Reading.GetRules() == nil {
 			s.fault(keys[0], fmt.Errorf("there is no market %s: if its creation was lost too, repeat that with homeward market create", keys[0].Market))
 		}
@@ -40,14 +40,15 @@ func (s *sender) checkMarkets(ctx context.Context) error {
 	})
 }
 
-// checkVoids is needed because a market is either voided or paid out.
+// checkVoids is needed because a market is either voided, or has a payout that stands.
 func (s *sender) checkVoids(context.Context) error {
 	lines := map[string]int{}
 	for _, void := range s.requests("void") {
 		lines[keyOf(void).Market] = s.lines[keyOf(void)]
 	}
+	reversed := s.reversed()
 	for _, payout := range s.requests("payout") {
-		if key := keyOf(payout); lines[key.Market] != 0 {
+		if key := keyOf(payout); lines[key.Market] != 0 && !reversed[key] {
 			s.fault(key, fmt.Errorf("line %d voids its market, and only one of them can have been accepted", lines[key.Market]))
 		}
 	}

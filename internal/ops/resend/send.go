@@ -50,10 +50,8 @@ func (s *sender) sendInOrder(ctx context.Context) error {
 		s.setLimits, // So that the deposits count against them.
 		send("deposit"),
 		s.endHalts, // No money leaves a market or an account until then.
-		s.release,  // A payout could take the escrow that one of these needs.
-		s.void,     // It would leave nothing for a release.
 		s.checkPayees,
-		send("payout"),
+		s.moveEscrows,
 		s.withdraw,     // It may need all the money above.
 		send("freeze"), // It would have had a withdrawal rejected for good.
 		s.awaitDebits,
@@ -160,9 +158,9 @@ func (s *sender) setLimits(ctx context.Context) error {
 }
 
 // release sends those that ask for all that is left last, or they would take what the others need.
-func (s *sender) release(ctx context.Context) error {
+func (s *sender) release(ctx context.Context, releases []client.Request) error {
 	byAll := map[bool][]client.Request{}
-	for _, request := range s.requests("release") {
+	for _, request := range releases {
 		all := request.(client.Release).All
 		byAll[all] = append(byAll[all], request)
 	}
@@ -173,8 +171,8 @@ func (s *sender) release(ctx context.Context) error {
 }
 
 // void gives back what is left of every bet, on markets that its lines have already closed.
-func (s *sender) void(ctx context.Context) error {
-	for _, request := range s.requests("void") {
+func (s *sender) void(ctx context.Context, voids []client.Request) error {
+	for _, request := range voids {
 		_, err := s.client.VoidMarket(ctx, keyOf(request).Market, nil)
 		s.fault(keyOf(request), err)
 	}
@@ -276,14 +274,18 @@ func (s *sender) endHalts(ctx context.Context) error {
 	return nil
 }
 
-// withdraw sends none unless all would be accepted, since a rejection would use up a key under which money
-// has been handed over. Nothing else can take money from an account during the hold.
 func (s *sender) withdraw(ctx context.Context) error {
 	lost, err := s.lostWithdrawals(ctx)
-	if err == nil {
-		err = s.checkAccounts(ctx, lost)
+	if err != nil {
+		return err
 	}
-	if err != nil || len(s.faults) > 0 {
+	return s.withdrawAll(ctx, lost)
+}
+
+// withdrawAll sends none unless all would be accepted, since a rejection would use up a key under which money
+// has been handed over. No bet or new withdrawal can take money from an account during the hold.
+func (s *sender) withdrawAll(ctx context.Context, lost map[string][]client.Withdrawal) error {
+	if err := s.checkAccounts(ctx, lost); err != nil || len(s.faults) > 0 {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

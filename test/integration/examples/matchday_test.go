@@ -17,7 +17,11 @@ func TestTheMatchersAgreeAndTheEscrowEndsAtZeroThoughTheirMarketsRegionDies(t *t
 	harness.Run(t, exec.Command("go", "build", "-C", harness.Path(), "-o", program, "./examples/matchday"))
 	c := harness.Start(t, rig.Options{})
 	c.AwaitEveryCopy()
-	day := exec.CommandContext(t.Context(), program, "-rate", "300", "-for", "6s", c.File())
+	tokens := t.TempDir()
+	for _, role := range []string{"bets", "trading", "settling", "cashier", "compliance"} {
+		harness.Run(t, exec.Command(harness.Binary(t), "token", "create", role, "--role", role, "--out", filepath.Join(tokens, role+".json"), "--dir", c.Dir))
+	}
+	day := exec.CommandContext(t.Context(), program, "-rate", "300", "-for", "6s", tokens)
 	day.Stderr = t.Output()
 	output, err := day.StdoutPipe()
 	harness.Must(t, err)
@@ -32,4 +36,5 @@ func TestTheMatchersAgreeAndTheEscrowEndsAtZeroThoughTheirMarketsRegionDies(t *t
 	if want := `^Of 1800 orders and 600 cancels, both matchers made the same [1-9]\d* matches. Every escrow is 0.$`; !regexp.MustCompile(want).MatchString(last) {
 		t.Errorf("it ended with %q", last)
 	}
+	harness.Run(t, exec.Command(harness.Binary(t), "books", "check", "--dir", c.Dir))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
 const derby, ana, bo, cy = "north.derby", "south.ana", "north.bo", "south.cy"
@@ -96,4 +97,34 @@ func TestTwoResettlementsAtOnceReverseEachPayoutOnce(t *testing.T) {
 	if a := b.account(ana); a.Balance != 0 || a.Debt != 0 || b.escrow(derby) != winners {
 		t.Errorf("the escrow ends as %d, and the account has %d and owes %d", b.escrow(derby), a.Balance, a.Debt)
 	}
+}
+
+// The whole story is lost. Ana withdrew her cash-out and a wrong payout together, and Bo then withdrew the right one.
+func TestResendPutsBackACorrectionAndItsDebt(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	const oaks, ana = "north.oaks", "north.ana"
+	b.create(derby, oaks)
+	b.accept(client.Deposit{Account: ana, RequestID: "card", Amount: 100}, client.Deposit{Account: bo, RequestID: "card", Amount: 107})
+	b.accept(bet(derby, ana, "b", 100), bet(derby, bo, "b", 100), bet(oaks, bo, "b", 7))
+	b.AwaitEveryCopy()
+	b.Fault("kill", "south-1")
+	b.salvageWithoutNorth()
+
+	lines := []string{
+		"withdrawal,,north.bo,bank,187,", "payout,north.derby,north.bo,right,180,", "reversal,north.derby,north.ana,undo,,wrong",
+		"void,north.oaks,,,,", "reversal,north.oaks,north.bo,undo,,early", "payout,north.oaks,north.bo,early,5,",
+		"withdrawal,,north.ana,bank,200,", "payout,north.derby,north.ana,cash-out,20,", "payout,north.derby,north.ana,wrong,180,",
+	}
+	resend := func(lines ...string) string {
+		return b.resend("kind,market,account,request_id,amount,payout_request_id\n" + strings.Join(lines, "\n") + "\n")
+	}
+	b.command(fails, resend(lines[2]), "line 2: its payout wrong is not in the ledger")
+	for range 2 {
+		b.command(succeeds, resend(lines...))
+	}
+	if a := b.account(ana); a.Debt != 180 || b.escrow(derby) != 0 || b.escrow(oaks) != 0 {
+		t.Errorf("the escrows end as %d and %d, and the account as %v", b.escrow(derby), b.escrow(oaks), a)
+	}
+	b.awaitBalance(bo, 0)
+	b.command(succeeds, "books check")
 }
