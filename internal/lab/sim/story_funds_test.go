@@ -26,6 +26,7 @@ var moneyRequests = map[string]struct {
 	"readmit":      {schema.SetAccountStatus, schema.KindCashier},
 	"release":      {schema.Release, schema.KindRelease},
 	"payout":       {schema.PayOut, schema.KindPayout},
+	"reverse":      {schema.ReversePayout, schema.KindReversal},
 	"abort-payout": {schema.Resolve, schema.KindPayout},
 	"get-payout":   {schema.Get, schema.KindPayout},
 }
@@ -115,6 +116,8 @@ func (s *story) askMoney(verb string, args []string) {
 			req.Market = value
 		case word == "from":
 			req.BetRequestID, req.ReleaseCause = value, schema.Cancelled
+		case word == "undoing":
+			req.BetRequestID = value
 		case req.Op == schema.Place:
 			req.Bet = evens
 			req.Bet.Stake = s.number(value)
