@@ -3,49 +3,97 @@ package driver
 import "time"
 
 const (
-	// A loop is short of CPU if it is woken lateWake late, on average over strainWindow. With a core to spare that is about 0.1 ms.
-	lateWake     = 500 * time.Microsecond
-	strainWindow = 100 * time.Millisecond
-	// restFor is how long a node keeps to a longer rest, before it tries a shorter one.
-	restFor = time.Second
-	// maxRest is in beats. A bet meets up to seven turns, so each beat adds about 15 ms to its wait.
-	maxRest = 2
+	// strainWindow is the time over which a loop is judged. A burst must be met before its bets are late enough to be hedged.
+	strainWindow = 25 * time.Millisecond
+	// A loop is short of a core if it is woken lateWake late on average. With one to spare that is about 0.1 ms.
+	lateWake = 500 * time.Microsecond
+	// These are the percentages of its time for which a loop must work, to take each period.
+	halfBeatFrom, oneBeatFrom = 45, 70
+	// restFor is how long a node keeps to a period that it no longer seems to need, before it tries the next shorter one.
+	restFor = time.Second / 2
+	// starvedAfter is how long it must stay short of a core before it takes the longest period.
+	starvedAfter = time.Second
 )
 
-// rests spaces out the turns of a busy node that is short of CPU.
+// period is the time from one of a busy node's turns to the next.
+type period int
+
+// A bet meets up to ten turns, so each half beat adds about 6 ms to its wait.
+const (
+	atOnce period = iota // Every frame and every sync gets a turn.
+	halfBeat
+	oneBeat
+	twoBeats
+)
+
+func (p period) of(beat time.Duration) time.Duration { return beat * (1 << p / 2) / 2 }
+
+// rests spaces out the turns of a busy node.
 //
-// As a rule every frame and every sync gets a turn at once, which is quickest. But each turn wakes a thread and
+// As a rule every frame and every sync gets a turn at once, which is quickest. But each turn wakes a thread, starts a sync and
 // writes to several peers, who then take a turn each. That costs about as much as the bets do, however few they are.
-// So a loop that has to wait for a core takes turns only on the beat. If that is not enough, it
-// takes them on every other beat. A loop that is merely busy gains nothing by that. See journal/rests.md.
+// So the busier a loop is, or the longer it must wait for a core, the longer its period. See journal/rests.md.
 type rests struct {
-	beats     int // From one turn to the next. Zero while there are cores to spare.
-	changedAt time.Time
+	period   period
+	neededAt time.Time // When that period last was.
+	wanted   period    // By the last window. It takes two in a row to lengthen the period, so that one long turn does not.
 
 	windowAt time.Time
+	working  time.Duration // In this window.
 	wakes    int
 	late     time.Duration // Their sum.
 
-	turnsFrom time.Time
-	inTurns   time.Duration // Since then.
-	saturated bool          // In the last window, the loop was hardly ever out of a turn.
+	promptAt time.Time // When a window last had a core at hand.
 }
 
-// noteWake takes a sleep that should have ended at due.
-func (r *rests) noteWake(due, woke time.Time) {
+// noteWork takes a turn, with the reading of the sockets before it.
+func (r *rests) noteWork(took time.Duration) { r.working += took }
+
+// noteWake takes a sleep that ended late by so much.
+func (r *rests) noteWake(late time.Duration) {
 	r.wakes++
-	r.late += min(woke.Sub(due), 4*lateWake) // One stall says nothing of the load.
-	const fewestWakes = 8
-	if woke.Sub(r.windowAt) < strainWindow || r.wakes < fewestWakes {
+	r.late += min(late, 4*lateWake) // One stall says nothing of the load.
+}
+
+// review sets the period, once a window has passed.
+func (r *rests) review(now time.Time) {
+	window := now.Sub(r.windowAt)
+	if window < strainWindow {
 		return
 	}
+	needed := r.needed(now, window)
 	switch {
-	case r.late > time.Duration(r.wakes)*lateWake:
-		r.beats, r.changedAt = min(r.beats+1, maxRest), woke
-	case woke.Sub(r.changedAt) >= restFor:
-		r.beats, r.changedAt = max(r.beats-1, 0), woke
+	case needed >= r.period:
+		r.period, r.neededAt = max(r.period, min(needed, r.wanted)), now
+	case now.Sub(r.neededAt) >= restFor:
+		r.period, r.neededAt = r.period-1, now
 	}
-	r.windowAt, r.wakes, r.late = woke, 0, 0
+	r.wanted = needed
+	r.windowAt, r.working, r.wakes, r.late = now, 0, 0, 0
+}
+
+func (r *rests) needed(now time.Time, window time.Duration) period {
+	const fewestWakes = 3
+	wokenLate := r.wakes >= fewestWakes && r.late > time.Duration(r.wakes)*lateWake
+	if !wokenLate {
+		r.promptAt = now
+	}
+	// A rest lowers the share by itself, so less is needed to keep one than to begin it.
+	busyFor := func(p period, percent int) bool {
+		if r.period >= p {
+			percent = percent * 3 / 4
+		}
+		return 100*r.working > time.Duration(percent)*window
+	}
+	switch {
+	case wokenLate && now.Sub(r.promptAt) >= starvedAfter:
+		return twoBeats
+	case wokenLate, busyFor(oneBeat, oneBeatFrom):
+		return oneBeat
+	case busyFor(halfBeat, halfBeatFrom):
+		return halfBeat
+	}
+	return atOnce
 }
 
 // nextMultiple returns when the wall clock next shows a multiple of period. It aims a little beyond, so that the node finds its beat begun.
@@ -54,13 +102,5 @@ func nextMultiple(after time.Time, period time.Duration) time.Time {
 	return after.Add(period - time.Duration(after.UnixNano())%period + margin)
 }
 
-func (r *rests) noteTurn(began time.Time, took time.Duration) {
-	if window := began.Sub(r.turnsFrom); window >= strainWindow {
-		r.saturated = r.inTurns > window*2/3
-		r.turnsFrom, r.inTurns = began, 0
-	}
-	r.inTurns += took
-}
-
-// shortOfCPU is true if the loop has to wait for a core, or needs more than its one. Work that can wait should then do so.
-func (r *rests) shortOfCPU() bool { return r.beats > 0 || r.saturated }
+// shortOfCPU is true if the loop has to wait for a core, or needs most of its one. Work that can wait should then do so.
+func (r *rests) shortOfCPU() bool { return r.period >= oneBeat }
