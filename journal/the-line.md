@@ -31,7 +31,8 @@ Credits also had to be right at once, since too few meant a refusal. So they had
 | Refusals | A debt of time, while the loop is short of CPU | What we had, for streams only. Single calls were shed instead |
 | | **256 for each turn of the loop** | One rule for both, which the bound on calls for each turn already had. It slows by itself as the loop does |
 
-Streams are still granted credits. A bet that waits in the Go SDK costs the node nothing, is not hedged, and is not in doubt if its caller gives up.
+Streams are still granted credits, since a stream that is refused is read more slowly, with the other markets' bets on it.
+At first the credits covered only twice the windows, and the rest waited in the SDK. But a caller with `NoResend` was then turned away after 0.4 s of line and not 2, and streams were not served in order. They now reach into the line, half again at a time, which also keeps the SDK from hedging.
 
 ## Measured
 So far only in the model: at 1.2 times capacity for 5 s nothing is refused, and no write waits over 1.33 s. At ten times, 99% of capacity is decided.

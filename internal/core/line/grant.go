@@ -2,37 +2,59 @@ package line
 
 import "math"
 
-// A client that has a line of its own, as the Go SDK does, can keep an excess there. That costs the node no memory, and a
-// write which was never sent is never in doubt. So a stream that asks is told how many writes it may have unanswered: its credits.
+// A stream that asks is told how many writes it may have unanswered: its credits. One that keeps to them is hardly ever refused,
+// and so is never read more slowly. What the line has no room for then waits in the client, and is not in doubt.
 
 // mostAllowed keeps a token's streams within the memory that the gateway gives it.
-const mostAllowed = 192 << 10
+const mostAllowed = 288 << 10
 
-// allowanceOf is about twice what the windows hold, so that writes are always at hand when a place comes free.
-func allowanceOf(gates []*gate) int {
-	allowance := 2 * unproven
+// supply is what all tokens' credits are worked out from.
+type supply struct {
+	// Allowance is about twice what the windows hold, so that writes are always at hand when a place comes free.
+	Allowance int
+	// Room is for more writes at the shards that have a line. It goes by the fullest of them, less a margin, and may be negative.
+	Room int
+}
+
+func supplyOf(gates []*gate) supply {
+	s := supply{Allowance: 2 * unproven}
+	lines, least := 0, math.MaxInt
 	for _, g := range gates {
-		allowance += 2*g.earned() + g.spares
+		s.Allowance += 2*g.earned() + g.spares
+		if g.waiting > 0 {
+			lines, least = lines+1, min(least, g.room*3/4-g.waiting)
+		}
 	}
-	return min(allowance, mostAllowed)
+	s.Allowance, s.Room = min(s.Allowance, mostAllowed), lines*least
+	return s
 }
 
 // Statement is how one token stands with a node.
 type Statement struct {
-	Allowance, Unanswered int
-	Silent                []uint32 // The shards that have no owner. The caller must not change it.
+	Allowance, Room int // See supply.
+	Unanswered      int
+	Silent          []uint32 // The shards that have no owner. The caller must not change it.
 }
 
 // Statement returns a token's.
 func (l *Line) Statement(token uint16) Statement {
-	return Statement{Allowance: l.allowance, Unanswered: l.unanswered[token], Silent: l.silent}
+	unanswered := l.unanswered[token]
+	return Statement{l.supply.Allowance, min(l.supply.Room, mostAllowed-unanswered), unanswered, l.silent}
 }
 
 // Grant returns the credits of one of so many streams of the token, which has so many writes unanswered.
 //
 // Equal parts alone would waste most of the allowance on idle streams, so a stream may also grow into what is free.
 // Streams seldom burst together, but in a surge they all do. As with a router's buffer, the square root of their number is the middle way.
+//
+// Beyond the allowance it grows into the line, by at most half at a time. A client hedges only while
+// half of its credits are free, so it then does not, and the line is not filled with copies.
 func (s Statement) Grant(streams, unanswered int) int {
-	growth := float64(s.Allowance-s.Unanswered) / math.Sqrt(float64(streams))
-	return max(min(unanswered+int(growth), s.Allowance), s.Allowance/streams, 1)
+	partOf := func(free int) int { return int(float64(free) / math.Sqrt(float64(streams))) }
+	inWindows := min(unanswered+partOf(s.Allowance-s.Unanswered), s.Allowance)
+	inLine := 0
+	if s.Room != 0 {
+		inLine = unanswered + min(partOf(s.Room), unanswered/2)
+	}
+	return max(inWindows, inLine, s.Allowance/streams, 1)
 }

@@ -38,7 +38,7 @@ type Line struct {
 
 	unanswered map[uint16]int // By token.
 	borrowers  int
-	allowance  int
+	supply     supply
 	silent     []uint32
 	tidiedAt   time.Duration
 	now        time.Duration
@@ -65,7 +65,7 @@ func tripsOf(slab *call.Slab, op schema.Op) int {
 
 // New is for a cluster of so many shards.
 func New(shards int) *Line {
-	return &Line{gates: make([][call.Priorities]gate, shards), unanswered: map[uint16]int{}, borrowers: 1, allowance: allowanceOf(nil)}
+	return &Line{gates: make([][call.Priorities]gate, shards), unanswered: map[uint16]int{}, borrowers: 1, supply: supplyOf(nil)}
 }
 
 // Join puts a write at the end of its queue, or else returns its refusal. alone says that it came in no batch.
@@ -125,7 +125,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 	if now-l.tidiedAt >= tidyEvery {
 		l.tidy()
 	}
-	l.allowance = allowanceOf(l.open)
+	l.supply = supplyOf(l.open)
 	return leaving
 }
 

@@ -295,3 +295,25 @@ func TestACostlySurgeLeavesALargeTokensWritesInTime(t *testing.T) {
 	m.drain()
 	wantNearlyAll(t, others)
 }
+
+// keepingToCredits has a client be one stream that holds back what it has no credit for, and never sends that.
+func keepingToCredits(c *client) { c.credits = true }
+
+func TestAStreamThatKeepsToItsCreditsUsesTheLineAndIsNeverRefused(t *testing.T) {
+	const capacity = 50_000
+	m := newModel(capacity, usualPath)
+	m.run(time.Second, bets(capacity/2))
+	mild := m.run(5*time.Second, bets(capacity*6/5).with(keepingToCredits))
+	if open := mild.open(); m.Statement(0).Grant(1, open) >= 2*open {
+		t.Errorf("with %d in the line, it may still hedge", open)
+	}
+	m.drain()
+	wantAll(t, mild, 1500*ms)
+
+	for _, surge := range []*client{bets(10 * capacity), bets(10 * capacity).onOneMarket()} {
+		m.run(3*time.Second, surge.with(keepingToCredits), bets(capacity/4).byAnother())
+		if m.drain(); surge.refused+surge.expired > surge.decided/100 || surge.heldBack == 0 {
+			t.Error(surge)
+		}
+	}
+}

@@ -58,10 +58,12 @@ type client struct {
 	cold     bool // They are retries of old keys, each of which takes the disk a second.
 	retry    bool // They are retries of recent keys, which are answered at once.
 	alone    bool
+	credits  bool // See keepingToCredits.
 	model    *model
+	grant    int
 
-	offered, refused, expired, decided, timely int
-	longest                                    time.Duration
+	offered, heldBack, refused, expired, decided, timely int
+	longest                                              time.Duration
 }
 
 func bets(rate int) *client { return &client{rate: rate, op: schema.Place, priority: call.Ordinary} }
@@ -74,8 +76,10 @@ func (c *client) with(change func(*client)) *client {
 func (c *client) onOneMarket() *client { return c.with(func(c *client) { c.hot = true }) }
 func (c *client) byAnother() *client   { return c.with(func(c *client) { c.token = 1 }) }
 
+func (c *client) open() int { return c.offered - c.heldBack - c.refused - c.expired - c.decided }
+
 func (c *client) String() string {
-	return fmt.Sprintf("%d offered, %d refused, %d expired, %d decided, %d in time, the longest after %v", c.offered, c.refused, c.expired, c.decided, c.timely, c.longest)
+	return fmt.Sprintf("%d offered, %d held back, %d refused, %d expired, %d decided, %d in time, the longest after %v", c.offered, c.heldBack, c.refused, c.expired, c.decided, c.timely, c.longest)
 }
 
 // Answer implements call.Caller. The tag is when the write was offered.
@@ -114,6 +118,7 @@ func (m *model) run(length time.Duration, clients ...*client) *client {
 	for range length / ms {
 		m.now += ms
 		for _, c := range clients {
+			c.grant = m.Statement(c.token).Grant(1, c.open())
 			for range m.inThisMillisecond(c.rate) {
 				m.offer(c)
 			}
@@ -144,7 +149,11 @@ func (m *model) offer(c *client) {
 		market = 1 + m.serial%(len(modelMarkets)-1)
 	}
 	c.model = m
-	c.offered++
+	open := c.open()
+	if c.offered++; c.credits && open >= c.grant {
+		c.heldBack++
+		return
+	}
 	sent := call.Call{Ticket: call.Ticket{Caller: c, Tag: uint64(m.now)}}
 	sent.Request.Op, sent.Request.Market = c.op, modelMarkets[market]
 	label := call.Label{Slot: market % modelShards, Token: c.token, Class: call.Class{Priority: c.priority, Vital: c.priority == call.Stop}}
