@@ -2,8 +2,8 @@ package line
 
 import "math"
 
-// A stream that asks is told how many writes it may have unanswered: its credits. One that keeps to them is hardly ever refused,
-// and so is never read more slowly. What the line has no room for then waits in the client, and is not in doubt.
+// A stream that asks is told how many writes it may have unanswered: its credits. One that keeps to them is seldom refused,
+// and so is seldom read more slowly. What the line has no room for then waits in the client, and is not in doubt.
 
 // mostAllowed keeps a token's streams within the memory that the gateway gives it.
 const mostAllowed = 288 << 10

@@ -264,8 +264,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Forget an abort", "core/ledger/find.go",
-		"found = true",
-		"found = rec.Outcome != schema.Aborted",
+		"return found, nil",
+		"return found && rec.Outcome != schema.Aborted, nil",
 	},
 	{
 		"Decide a forwarded retry again", "core/service/calls.go",

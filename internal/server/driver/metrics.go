@@ -28,7 +28,7 @@ func (m *metrics) init(d *Driver) {
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 13),
 	})
 	m.rest = with.NewGauge(prometheus.GaugeOpts{
-		Name: "homeward_rest_seconds", Help: "The time that a node which is short of CPU leaves between its turns. Zero while it has cores to spare.",
+		Name: "homeward_rest_seconds", Help: "The time that a busy node leaves between its turns. Zero while it has CPU to spare.",
 	})
 	m.syncs = with.NewHistogram(prometheus.HistogramOpts{
 		Name: "homeward_sync_seconds", Help: "Time from handing a write to the disk until it was synced, the wait for the sync before it included.",
