@@ -22,6 +22,9 @@ const (
 	DefaultWitnessBudget = 1 << 50 // More than any disk, so that the disk is the limit. The file calls it "disk".
 )
 
+// maxAccountsInShard is what a ledger's table is sure to hold, with the longest names.
+const maxAccountsInShard = 200_000_000
+
 // DefaultShards gives each node of a region two of its home's shards, and a small cluster room to double.
 // Every shard costs an entry and its messages on each beat. See journal/how-many-shards.md.
 func DefaultShards(nodesInRegion int) int { return min(max(6, 2*nodesInRegion), topology.MaxNumber) }
@@ -43,6 +46,7 @@ type Config struct {
 	Lease         time.Duration // How long a voter's promise to an owner lasts.
 	StandInAfter  time.Duration // Zero means never.
 	WitnessBudget int64         // Bytes of log that a witness node may keep.
+	MaxAccounts   int           // Funded accounts for each home. Zero means node.DefaultMaxAccounts.
 	VolumeBytes   int64         // The size of the entries at which a volume ends. Zero means volume.DefaultBytes.
 	// Archive gains a copy of the ledger that outlives the nodes, and is seconds behind them. It is off unless a store is named,
 	// since only an operator can provide one. Turn it on in any cluster that holds real bets (journal/stores.md).

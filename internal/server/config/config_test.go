@@ -51,6 +51,8 @@ func TestEachMistakeIsNamed(t *testing.T) {
 		{`data_dir = "north`, "archive.north = 'file:///a'\ndata_dir = \"north", "archive.north is a setting of the whole cluster: move it above"},
 		{"shards = 24", "shards = 0", "shards is 0"},
 		{"shards = 24", `shards = "24"`, "shards"},
+		{"shards = 24", "shards = 24\nmax_accounts = 0", "max_accounts is 0"},
+		{"shards = 24", "shards = 1\nmax_accounts = 300_000_000", "max_accounts is 300000000"},
 		{"copies = 1", "copies = 3", "copies is 3"},
 		{"copies = 1", "copies = 2", "north has 1 node"},
 		{"seats = 1", "seats = 2", "seats is 2"},
@@ -100,4 +102,21 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})
+}
+
+func TestTheBoundOnAccountsIsKeptWhenTheFileIsWrittenAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "homeward.toml")
+	text := []byte("max_accounts = 5_000_000\n" + sampleText(t))
+	for range 2 {
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		c, err := Load(path)
+		if err != nil || c.MaxAccounts != 5_000_000 {
+			t.Fatalf("got %+v and %v from\n%s", c, err, text)
+		}
+		if text, err = c.Encode(filepath.Dir(path)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

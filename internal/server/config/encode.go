@@ -48,6 +48,11 @@ stand_in_after = {{value (standIn .StandInAfter)}}
 # The most log that a witness node may keep for a region that is away. Once it
 # is spent, bets are refused. It is a size, such as "64GiB", or all of its "disk".
 witness_budget = {{value (budget .WitnessBudget)}}
+{{- if .MaxAccounts}}
+
+# The most funded accounts for each home. Each takes about 100 bytes of memory.
+max_accounts = {{.MaxAccounts}}
+{{- end}}
 {{- if .VolumeBytes}}
 
 # The size of a shard's entries at which a volume ends, unless the day ends first.

@@ -31,6 +31,7 @@ type file struct {
 	Lease         string            `toml:"lease"`
 	StandInAfter  string            `toml:"stand_in_after"`
 	WitnessBudget string            `toml:"witness_budget"`
+	MaxAccounts   *int              `toml:"max_accounts"`
 	VolumeBytes   string            `toml:"volume_bytes"`
 	Archive       map[string]string `toml:"archive"`
 	KeepLocal     string            `toml:"keep_local"`
@@ -126,6 +127,11 @@ func (f *file) config(dir string) (c *Config, err error) {
 	}
 	if c.WitnessBudget, err = parseBudget(f.WitnessBudget); err != nil {
 		return nil, fmt.Errorf("witness_budget: %w", err)
+	}
+	if f.MaxAccounts != nil {
+		if c.MaxAccounts = *f.MaxAccounts; c.MaxAccounts < 1 || c.MaxAccounts/max(c.Shards, 1) > maxAccountsInShard {
+			return nil, fmt.Errorf("max_accounts is %d: use at least 1, and at most %d for each shard of a home", c.MaxAccounts, maxAccountsInShard)
+		}
 	}
 	if c.VolumeBytes, err = ParseVolumeBytes(f.VolumeBytes); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,17 @@ func (w *workers) Each(n, count int, do func(i int)) {
 	if count > 1 {
 		count = min(count, runtime.GOMAXPROCS(0)-1, maxWorkers)
 	}
+	each(n, count, do)
+}
+
+// runAll implements node.Config.RunAll. Nothing else has begun to run, so it takes every core.
+func runAll(tasks []func() error) error {
+	errs := make([]error, len(tasks))
+	each(len(tasks), min(len(tasks), 2*runtime.GOMAXPROCS(0)), func(i int) { errs[i] = tasks[i]() })
+	return cmp.Or(errs...)
+}
+
+func each(n, count int, do func(i int)) {
 	if count <= 1 {
 		for i := range n {
 			do(i)
