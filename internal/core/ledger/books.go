@@ -154,7 +154,7 @@ func (l *Ledger) evict() {
 		case b.applied.resident() || b.applied.entry > saved:
 			// It is needed. A checkpoint will queue it again.
 		case l.inFlight(b):
-			l.unqueue(b)
+			bs.unqueue(b, l.inFlight)
 		case b.used:
 			bs.enqueue(b)
 		default:
@@ -167,10 +167,9 @@ func (l *Ledger) evict() {
 }
 
 // unqueue keeps a book for DropDraft. Those whose records have been applied meanwhile are left to a checkpoint.
-func (l *Ledger) unqueue(b *book) {
-	bs := &l.books
+func (bs *books) unqueue(b *book, inFlight func(*book) bool) {
 	if len(bs.unqueued) == cap(bs.unqueued) {
-		bs.unqueued = slices.DeleteFunc(bs.unqueued, func(b *book) bool { return !l.inFlight(b) })
+		bs.unqueued = slices.DeleteFunc(bs.unqueued, func(b *book) bool { return !inFlight(b) })
 		bs.unqueued = slices.Grow(bs.unqueued, len(bs.unqueued))
 	}
 	bs.unqueued = append(bs.unqueued, b)

@@ -29,12 +29,11 @@ const chunksPerStep, marketsPerStep = 4, 2048
 
 // TryBooks returns the books as applied, or nil if it takes more than a moment to add them up. The
 // caller must then call CountBooks between other work, and try again once that has returned false.
-func (l *Ledger) TryBooks() *Books {
-	f := &l.Funds
+func (f *Funds) TryBooks() *Books {
 	if f.accounts.census == nil {
 		f.accounts.census = &census{sums: Books{Debts: map[string]int64{}}}
 	}
-	if l.CountBooks() {
+	if f.CountBooks() {
 		return nil
 	}
 	c := f.accounts.census
@@ -54,15 +53,15 @@ func (l *Ledger) TryBooks() *Books {
 // Books is TryBooks for a caller that can wait.
 func (l *Ledger) Books() Books {
 	for {
-		if b := l.TryBooks(); b != nil {
+		if b := l.Funds.TryBooks(); b != nil {
 			return *b
 		}
 	}
 }
 
 // CountBooks takes the next step of the work that TryBooks has begun, if there is any, and reports whether more is left.
-func (l *Ledger) CountBooks() (more bool) {
-	as := &l.Funds.accounts
+func (f *Funds) CountBooks() (more bool) {
+	as := &f.accounts
 	c := as.census
 	if c == nil {
 		return false
@@ -76,7 +75,7 @@ func (l *Ledger) CountBooks() (more bool) {
 		c.allAccounts = c.chunks == len(as.chunks)
 	}
 	if c.allAccounts && !c.allMarkets {
-		c.countMarkets(l.escrows)
+		c.countMarkets(f.escrows)
 	}
 	return !c.allMarkets
 }
@@ -143,13 +142,13 @@ func (c *census) changeEscrow(b *book, was int64) {
 }
 
 // escrowChanged is called when the funded money in a market is no longer what it was.
-func (l *Ledger) escrowChanged(b *book, was int64) {
+func (f *Funds) escrowChanged(b *book, was int64) {
 	if was == 0 {
-		l.escrows.ReplaceOrInsert(b)
+		f.escrows.ReplaceOrInsert(b)
 	} else if b.applied.funded == 0 {
-		l.escrows.Delete(b)
+		f.escrows.Delete(b)
 	}
-	if c := l.Funds.accounts.census; c != nil && c.hasCounted(b) {
+	if c := f.accounts.census; c != nil && c.hasCounted(b) {
 		c.changeEscrow(b, was)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 func TestBooksThatTakeManyStepsAreRightAsOfTheLast(t *testing.T) {
 	const accounts, markets = 60_000, 3 * marketsPerStep
-	l, random := &Ledger{Funds: newFunds(0, nil), escrows: newDirectory()}, rand.New(rand.NewPCG(1, 2))
+	l, random := &Ledger{Funds: newFunds(0, nil)}, rand.New(rand.NewPCG(1, 2))
 	balances, escrows := map[string]int64{}, map[string]int64{}
 	change := func(newOnes int) {
 		id := fmt.Sprint("north.a", random.IntN(accounts+newOnes))
@@ -24,7 +24,7 @@ func TestBooksThatTakeManyStepsAreRightAsOfTheLast(t *testing.T) {
 		}
 		was := b.applied.funded
 		if b.applied.funded = random.Int64N(9) - 2; b.applied.funded != was {
-			l.escrowChanged(b, was)
+			l.Funds.escrowChanged(b, was)
 		}
 		escrows[id] = b.applied.funded
 	}
@@ -40,16 +40,16 @@ func TestBooksThatTakeManyStepsAreRightAsOfTheLast(t *testing.T) {
 	for range 2 * accounts {
 		change(0)
 	}
-	if l.TryBooks() != nil {
+	if l.Funds.TryBooks() != nil {
 		t.Fatal("the books were added up in one go")
 	}
 	for more := true; more; {
-		more = l.CountBooks()
+		more = l.Funds.CountBooks()
 		for range 3000 { // The last of these come after the count has ended.
 			change(1000)
 		}
 	}
-	got := l.TryBooks()
+	got := l.Funds.TryBooks()
 	inAccounts, debts := sum(balances)
 	inMarkets, overdrawn := sum(escrows)
 	if got.Balances != inAccounts || got.Held != 2*inAccounts || got.Escrow != inMarkets || !maps.Equal(got.Debts, debts) || !maps.Equal(got.Overdrawn, overdrawn) {

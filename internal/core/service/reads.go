@@ -56,7 +56,7 @@ func (c *calls) startRead(q *queued) {
 	case req.Book() == "":
 		reading := c.host.reading()
 		if req.OnStatement() && reading.Horizon.Index == c.ledger.Applied() {
-			reading.Books = c.ledger.TryBooks() // The feed asks again until it gets them.
+			reading.Books = c.ledger.Funds.TryBooks() // The feed asks again until it gets them.
 		}
 		c.reply(q.Ticket, call.Answer{Reading: reading})
 	default:
@@ -128,7 +128,7 @@ func (c *calls) readsNeedRound() bool {
 // confirmReads goes on with the owner reads that have waited for enough, and reports whether it left any.
 func (c *calls) confirmReads() (more bool) {
 	lease, _ := c.host.leadership()
-	more = c.ledger != nil && c.ledger.CountBooks() // For a read that will be sent again.
+	more = c.ledger != nil && c.ledger.Funds.CountBooks() // For a read that will be sent again.
 	for n := 0; c.ownerReads.Len() > 0; n++ {
 		switch read := c.ownerReads.At(0); {
 		case c.now.Since(read.since) > MaxWait:
