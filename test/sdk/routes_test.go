@@ -29,7 +29,11 @@ func TestBetsAvoidANodeThatIsCutOff(t *testing.T) {
 				for i := range 60 {
 					wantLatency(t, c, bet(markets[i%len(markets)]), commit)
 				}
-				wantArrivals(t, f, map[string]int{"north-2": 60})
+				want := "north-2"
+				if keepsTheOnlyCopy {
+					want = "south-2" // north-2 would only pass them on to there.
+				}
+				wantArrivals(t, f, map[string]int{want: 60})
 			})
 		})
 	}

@@ -54,6 +54,9 @@ func (l Lane) Width() int {
 	return 1
 }
 
+// Spare reports whether the lane's jobs may be put off while bets are strained. A rebuild's window then shrinks by itself.
+func (l Lane) Spare() bool { return l == donorLane || l == rebuildLane }
+
 // holdsUpCalls reports whether calls, or other replicas, wait for the lane's jobs. Those of the rest may be long.
 // A wait for a store does not count: any node that took this one's place would meet the same store.
 func (l Lane) holdsUpCalls() bool {
@@ -64,6 +67,8 @@ const (
 	defaultCatchUpBytesPerSecond = 32 << 20
 	// catchUpBurst is how much of that rate may be saved up.
 	catchUpBurst = 2 * tickEvery
+	// strainedPart is the part of that rate which is left while bets are strained.
+	strainedPart = 4
 )
 
 // jobs starts the node's jobs. Reads for replicas that lag wait here first, for a token
@@ -78,7 +83,14 @@ type jobs struct {
 	bytesPerSecond int64
 	tokens         int64 // In bytes. A read may overdraw them, since its size is known only afterwards.
 	filledAt       lease.Instant
+	givesWay       bool
 }
+
+// Bursting reports whether a node's logs are taking much more than they usually do.
+func Bursting(n *Node) bool { return n.view.Of(n.cfg.Self).Bursting }
+
+// GiveWay says whether bets are strained, so that replicas which lag should gain on the log only slowly.
+func GiveWay(n *Node, on bool) { n.jobs.givesWay = on }
 
 func newJobs(out *Effects, catchUpBytesPerSecond int64) jobs {
 	return jobs{out: out, bytesPerSecond: cmp.Or(catchUpBytesPerSecond, defaultCatchUpBytesPerSecond)}
@@ -183,7 +195,11 @@ func (j *jobs) read(r *shard.Read, then func()) {
 }
 
 func (j *jobs) startCatchUp(now lease.Instant) {
-	earned := func(d time.Duration) int64 { return j.bytesPerSecond * d.Microseconds() / 1e6 }
+	rate := j.bytesPerSecond
+	if j.givesWay {
+		rate /= strainedPart
+	}
+	earned := func(d time.Duration) int64 { return rate * d.Microseconds() / 1e6 }
 	j.tokens, j.filledAt = min(j.tokens+earned(min(now.Since(j.filledAt), time.Second)), earned(catchUpBurst)), now
 	for ; j.catchUp.Len() > 0 && j.tokens > 0 && j.catchingUp < Lane(shard.ReadCatchUp).Width(); j.catchingUp++ {
 		j.launch(j.catchUp.Pop())

@@ -43,6 +43,7 @@ func (Goroutines) Run(delay time.Duration, task func()) {
 // Group is a Runner for the tasks of one owner, which can all be stopped together.
 type Group struct {
 	runner  Runner
+	spare   Runner
 	running sync.WaitGroup
 
 	mu     sync.Mutex
@@ -50,11 +51,13 @@ type Group struct {
 }
 
 // NewGroup returns a group whose tasks run on runner.
-func NewGroup(runner Runner) *Group { return &Group{runner: runner} }
+func NewGroup(runner Runner) *Group { return &Group{runner: runner, spare: Spare(runner)} }
 
 // Run implements Runner.
-func (g *Group) Run(delay time.Duration, task func()) {
-	g.runner.Run(delay, func() {
+func (g *Group) Run(delay time.Duration, task func()) { g.runOn(g.runner, delay, task) }
+
+func (g *Group) runOn(runner Runner, delay time.Duration, task func()) {
+	runner.Run(delay, func() {
 		if g.begin() {
 			defer g.running.Done()
 			task()

@@ -31,7 +31,12 @@ func (g *Group) NewJob(step func()) *Job {
 //
 // The delay counts from now. So a step that begins by scheduling its successor keeps
 // a steady rate, and one that ends by doing so rests in between.
-func (j *Job) Schedule(delay time.Duration) {
+func (j *Job) Schedule(delay time.Duration) { j.schedule(j.group.runner, delay) }
+
+// ScheduleSpare is Schedule for a step that no bet waits for. The delay must be positive. See Spare.
+func (j *Job) ScheduleSpare(delay time.Duration) { j.schedule(j.group.spare, delay) }
+
+func (j *Job) schedule(runner Runner, delay time.Duration) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.scheduled {
@@ -39,7 +44,7 @@ func (j *Job) Schedule(delay time.Duration) {
 	}
 	j.scheduled = true
 	if j.overdue = j.running && delay <= 0; !j.overdue {
-		j.group.runner.Run(delay, j.task)
+		runner.Run(delay, j.task)
 	}
 }
 

@@ -59,6 +59,8 @@ func (q *runQueue) work() {
 	switch more := q.step(); {
 	case more && q.starved:
 		q.job.Schedule(retryPause)
+	case more && q.pause > 0 && !q.first().shard().mergesAreUrgent():
+		q.job.ScheduleSpare(q.pause)
 	case more:
 		q.job.Schedule(q.pause)
 	}
@@ -119,4 +121,12 @@ func (q *runQueue) abandon() {
 		q.writer.abandon()
 		q.writer = nil
 	}
+}
+
+// mergesAreUrgent reports whether so many runs wait that searches are getting long, and the ledger may have to stop.
+func (x *shardIndex) mergesAreUrgent() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	thin, top := x.tier(topTier)
+	return len(x.runs)-thin-top >= x.store.Tuning.MaxWaitingRuns/2
 }

@@ -85,7 +85,7 @@ func (sc *scrubber) step() {
 		sc.beginPass()
 	}
 	// Scheduling comes first, so that the time spent reading counts towards the pace.
-	sc.job.Schedule(time.Duration(l.tuning.ScrubStepBytes) * time.Second / sc.bytesPerSecond())
+	sc.job.ScheduleSpare(time.Duration(l.tuning.ScrubStepBytes) * time.Second / sc.bytesPerSecond())
 	sc.budget += l.tuning.ScrubStepBytes
 	var err error
 	for err == nil && sc.budget > 0 && len(sc.segments) > 0 {

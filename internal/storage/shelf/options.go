@@ -42,8 +42,6 @@ type Options struct {
 type Tuning struct {
 	// VolumeBytes is volume.Cutter's Limit. Replicas make the same volumes if they have the same.
 	VolumeBytes int64
-	// WritesQueue, if set, says when packing should give way to bets.
-	WritesQueue func() bool
 
 	// The rest let tests and the simulator reach in kilobytes what otherwise takes gigabytes.
 

@@ -96,7 +96,7 @@ func (sc *scrubber) step() {
 	sc.mu.Lock()
 	sc.progress.Done, sc.stuck = sc.passed, err != nil
 	sc.mu.Unlock()
-	sc.job.Schedule(pause)
+	sc.job.ScheduleSpare(pause)
 }
 
 // pickFile reports whether there is one to read. One in which a read has met damage goes first, since it cannot be mended until then.

@@ -22,8 +22,6 @@ const (
 	leastPace  = 6 << 20 // Bytes a second.
 	// Volumes that have ended, and are still in segments, are more urgent: until they are written the store gets their entries twice.
 	overdueWithin = time.Second
-	// While writes queue for CPU, it adds givingWay to each pause. A burst is over within longestGivingWay, but an overload may not be.
-	givingWay, longestGivingWay = 500 * time.Millisecond, 10 * time.Second
 	// leastPause lets the log's syncs by, however urgent the work is.
 	leastPause = 500 * time.Microsecond
 	// retryPause follows a round in which some file could not be written.
@@ -43,7 +41,6 @@ type worker struct {
 	reachAtOpen map[topology.ShardID]uint64 // See keepCutVolume.
 
 	task    *task
-	gaveWay time.Duration             // Less the time for which it has since gone on.
 	failed  map[subject]bool          // Since the last retryPause. They let the others by.
 	unswept map[topology.ShardID]bool // In this sweep.
 	warned  bool                      // Of a failure, since the last success.
@@ -128,24 +125,20 @@ func (w *worker) step() {
 		w.task, w.warned = nil, false
 		w.finish(t)
 	}
-	w.job.Schedule(w.pauseAfter(t))
+	if t.damaged != nil { // A call may wait for those entries.
+		w.job.Schedule(leastPause)
+	} else {
+		w.job.ScheduleSpare(w.pauseAfter(t))
+	}
 }
 
-// pauseAfter does not hold back work that makes up for a lost copy, here or on a peer.
+// pauseAfter does not hold back work that makes up for a peer's lost copy.
 func (w *worker) pauseAfter(t *task) time.Duration {
-	if t.damaged != nil || w.peerWaits() {
+	if w.peerWaits() {
 		return leastPause
 	}
 	pace := max(leastPace, w.log.Bytes()/int64(packWithin/time.Second), w.overdue/int64(overdueWithin/time.Second))
-	pause := max(leastPause, time.Duration(t.stepBytes)*time.Second/time.Duration(pace))
-	switch queue := w.Tuning.WritesQueue != nil && w.Tuning.WritesQueue(); {
-	case !queue:
-		w.gaveWay = max(w.gaveWay-pause, 0)
-	case w.gaveWay < longestGivingWay:
-		w.gaveWay += givingWay
-		pause += givingWay
-	}
-	return pause
+	return max(leastPause, time.Duration(t.stepBytes)*time.Second/time.Duration(pace))
 }
 
 func (w *worker) peerWaits() bool {
