@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 type tailLimit struct {
 	burst load.Surge
 	from  time.Duration // Earlier bets are not judged.
+	limit time.Duration // If set, it takes the place of lossLimit.
 }
 
 const (
@@ -58,10 +60,35 @@ func returnInBurst(p Plan, w load.Workload) Scenario {
 	}}
 }
 
+// lossAfterCut isolates a region, and kills the other just after that has healed. Only the witness then has what was
+// decided meanwhile, and no bet is answered until two replicas have fetched it. That may take twice what the link needs.
+func lossAfterCut(p Plan, w load.Workload) Scenario {
+	const (
+		witnessMbits = 1000 // At scale 1.
+		betBits      = 43 * 8
+		copies       = 2
+		lossAfter    = 100 * time.Millisecond
+	)
+	cutFor, mbits := p.Outage*3/2, max(witnessMbits*p.Scale, 1)
+	fetch := duration(w.Rate * cutFor.Seconds() * betBits * copies / (mbits * 1e6))
+	healed, other := p.FaultAt+cutFor, otherRegion[p.Region]
+	return Scenario{tail: &tailLimit{from: healed.Truncate(time.Second), limit: 2 * (lossLimit + fetch)}, Faults: func(Layout) []Step {
+		return []Step{
+			{At: p.FaultAt, Action: "cut", Target: p.Region},
+			{At: healed, Action: "heal"},
+			{At: healed, Action: "thin", Target: fmt.Sprintf("witness>%s@%.1f", p.Region, mbits)},
+			{At: healed + lossAfter, Action: "kill", Target: other},
+			{At: healed + p.Outage*2/3, Action: "start", Target: other},
+		}
+	}}
+}
+
 // TailReport has the worst 10 s of all bets, by when they were due, whatever they met.
 type TailReport struct {
 	Worst      *Window `json:"worst"` // Outside the burst. The 10 s pass over it.
 	WorstBurst *Window `json:"worst_burst"`
+
+	limit time.Duration // For Worst.
 }
 
 func (l *tailLimit) report(m *meter) *TailReport {
@@ -75,7 +102,7 @@ func (l *tailLimit) report(m *meter) *TailReport {
 			calm = append(calm, at)
 		}
 	}
-	return &TailReport{Worst: m.worstWindow(calm), WorstBurst: m.worstWindow(burst)}
+	return &TailReport{Worst: m.worstWindow(calm), WorstBurst: m.worstWindow(burst), limit: cmp.Or(l.limit, lossLimit)}
 }
 
 // worstWindow returns nil if no bet was due in any of those seconds.
@@ -95,7 +122,7 @@ func (t *TailReport) misses() (misses []string) {
 			misses = append(misses, fmt.Sprintf("%s: p99.9 of all bets from %d s to %d s was %.0f ms", spell(limit), w.From, w.To, w.P999))
 		}
 	}
-	check(t.Worst, lossLimit)
+	check(t.Worst, t.limit)
 	check(t.WorstBurst, lossInBurstLimit)
 	return misses
 }
