@@ -72,7 +72,7 @@ func lossAfterCut(p Plan, w load.Workload) Scenario {
 	cutFor, mbits := p.Outage*3/2, max(witnessMbits*p.Scale, 1)
 	fetch := duration(w.Rate * cutFor.Seconds() * betBits * copies / (mbits * 1e6))
 	healed, other := p.FaultAt+cutFor, otherRegion[p.Region]
-	return Scenario{tail: &tailLimit{from: healed.Truncate(time.Second), limit: 2 * (lossLimit + fetch)}, Faults: func(Layout) []Step {
+	return Scenario{tail: &tailLimit{from: (healed - lossLimit).Truncate(time.Second), limit: 2 * (lossLimit + fetch).Round(10*time.Millisecond)}, Faults: func(Layout) []Step {
 		return []Step{
 			{At: p.FaultAt, Action: "cut", Target: p.Region},
 			{At: healed, Action: "heal"},

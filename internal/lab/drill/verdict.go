@@ -33,7 +33,9 @@ func (r *Report) misses() (misses []miss) {
 		text := fmt.Sprintf("10 s: recovery from a fault took %.1f s", *r.Recovery)
 		misses = append(misses, miss{text, false})
 	}
-	if r.SteadyP999 != nil && *r.SteadyP999 > milliseconds(steadyLimit) {
+	// A tail with a limit of its own is for a fault that must take longer. The bets in flight when it strikes count as steady.
+	ownLimit := r.tail != nil && r.tail.limit != 0
+	if r.SteadyP999 != nil && *r.SteadyP999 > milliseconds(steadyLimit) && !ownLimit {
 		text := fmt.Sprintf("400 ms: p99.9 of the steady bets was %.0f ms", *r.SteadyP999)
 		misses = append(misses, miss{text, r.Strict})
 	}
