@@ -34,4 +34,6 @@ All on two shared cores, one run each. A reversal costs the nodes about 99 µs o
 | `resettle --scale 0.05` | 5,000 were due, and 3,600 made | The audit passed. The cores were full before the fault, and a reversal waited 12.6 s, which fails the drill |
 | `payout --scale 0.05` | | It kept up, on the same cores |
 
+The export's `open_bets` finds 200 open bets behind a million old ones in 0.3 s, nearly all of it PostgreSQL's compiling. Reading the statement took 51 s. One day of `daily_money` takes 8 ms.
+
 Decide again if operators need to reverse part of a payout, or to let a customer bet while in debt.

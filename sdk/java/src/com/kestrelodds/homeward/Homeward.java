@@ -118,7 +118,7 @@ public final class Homeward implements AutoCloseable {
     return writeAsync(MarketServiceGrpc.getPayOutMethod(), request);
   }
 
-  /** Returns a payout to the escrow, once. What a funded account has spent becomes its debt. It needs the role settling and a request id. */
+  /** Returns a payout to the escrow, once. What a funded account has spent is a debt. It needs the role settling and a request id. */
   public Receipt reversePayout(ReversePayoutRequest request) throws InDoubtException, HomewardException {
     return awaitWrite(reversePayoutAsync(request));
   }
@@ -196,7 +196,7 @@ public final class Homeward implements AutoCloseable {
     return writeAsync(AccountServiceGrpc.getSetAccountStatusMethod(), named);
   }
 
-  /** Sets a funded account's limit, or with no amount lifts it. A rise waits for a cooling-off. A change with no request id is given one. */
+  /** Sets a funded account's limit, or with no amount lifts it. A rise waits for a cooling-off. A missing request id is drawn. */
   public EntryReceipt setAccountLimit(SetAccountLimitRequest request) throws InDoubtException, HomewardException {
     return awaitWrite(setAccountLimitAsync(request));
   }
