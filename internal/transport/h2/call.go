@@ -43,7 +43,9 @@ func (r Reply) Ready() {
 		st.ready = c.ready.PushBack(st)
 	}
 	c.readyMu.Unlock()
-	c.wakeWriter()
+	if !c.inConvoy.Swap(true) {
+		c.server.writers.Join((*writer)(c))
+	}
 }
 
 // phase is how far a Call has come.
