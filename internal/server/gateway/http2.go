@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/transport/h2"
-	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 func (l *limits) forHTTP2() h2.Limits {
@@ -29,9 +28,7 @@ func (l *limits) forHTTP2() h2.Limits {
 // serveHTTP2 takes a connection whose preface has been read, as it is above TLS.
 func (c *conn) serveHTTP2(plaintext net.Conn) {
 	c.chargeHTTP2()
-	socket.Attend(c.Conn, func() {
-		c.server.http2.ServeConn(context.WithValue(context.Background(), connKey{}, c), plaintext, session{c})
-	})
+	c.server.http2.ServeConn(context.WithValue(context.Background(), connKey{}, c), plaintext, session{c})
 }
 
 // bodyPayer charges a token for what its stream has been sent and has not read. That is refused

@@ -43,9 +43,7 @@ func (r Reply) Ready() {
 		st.ready = c.ready.PushBack(st)
 	}
 	c.readyMu.Unlock()
-	if !c.inConvoy.Swap(true) {
-		c.server.writers.Join((*writer)(c))
-	}
+	c.wakeWriter()
 }
 
 // phase is how far a Call has come.

@@ -26,13 +26,10 @@ const pongWithin = 100 * time.Millisecond
 
 // output is the sending half of a connection. The connection's mu guards all but ready.
 type output struct {
-	frames    *bytes.Buffer // The backlog. Nil while it is empty, so that an idle connection has no buffer.
-	wake      chan struct{}
-	taking    bool       // The backlog is about to be taken, so nobody need be woken for it.
-	writeTurn sync.Mutex // Held by the writer, or by the convoy in its place.
-	inConvoy  atomic.Bool
-	drained   sync.Cond   // The writer has taken the backlog,
-	writing   atomic.Bool // and has yet to write it.
+	frames  *bytes.Buffer // The backlog. Nil while it is empty, so that an idle connection has no buffer.
+	wake    chan struct{}
+	drained sync.Cond   // The writer has taken the backlog,
+	writing atomic.Bool // and has yet to write it.
 
 	window, initialWindow int64
 	stalled               list.List // Streams that wait for window, or for room in the backlog.
@@ -65,9 +62,7 @@ func (o *output) Write(p []byte) (int, error) { return o.buffer().Write(p) }
 func (o *output) buffer() *bytes.Buffer {
 	if o.frames == nil {
 		o.frames = buffers.Get().(*bytes.Buffer)
-		if !o.taking {
-			o.wakeWriter()
-		}
+		o.wakeWriter()
 	}
 	return o.frames
 }
@@ -97,60 +92,27 @@ func (o *output) sent(err error) {
 func (c *conn) write() {
 	defer c.closeAfter()
 	for range c.wake {
-		if c.writeTurn.Lock(); !c.writeAndUnlock() {
+		frames, open := c.takeBacklog()
+		if !open {
 			return
 		}
-	}
-}
-
-func (c *conn) writeAndUnlock() (open bool) {
-	defer c.writeTurn.Unlock()
-	frames, open := c.takeBacklog()
-	if !open || frames == nil {
-		return open
-	}
-	_ = c.socket.SetWriteDeadline(time.Now().Add(c.orPause(c.limits.SendTimeout))) // If this fails, so does the write.
-	if _, err := frames.WriteTo(c.socket); err != nil {
-		return false
-	}
-	c.writing.Store(false)
-	if frames.Cap() <= maxBacklog {
-		buffers.Put(frames)
-	}
-	return true
-}
-
-// writer is a connection as a convoy.Member.
-type writer conn
-
-func (w *writer) Wake() {
-	w.inConvoy.Store(false)
-	w.wakeWriter()
-}
-
-func (w *writer) Step() {
-	c := (*conn)(w)
-	if !c.writeTurn.TryLock() {
-		w.Wake()
-		return
-	}
-	c.inConvoy.Store(false)
-	open := false
-	defer func() {
-		if cause := recover(); cause != nil {
-			c.logPanic(cause)
+		if frames == nil {
+			continue
 		}
-		if !open {
-			c.close()
+		_ = c.socket.SetWriteDeadline(time.Now().Add(c.orPause(c.limits.SendTimeout))) // If this fails, so does the write.
+		if _, err := frames.WriteTo(c.socket); err != nil {
+			return
 		}
-	}()
-	open = c.writeAndUnlock()
+		c.writing.Store(false)
+		if frames.Cap() <= maxBacklog {
+			buffers.Put(frames)
+		}
+	}
 }
 
 func (c *conn) takeBacklog() (frames *bytes.Buffer, open bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.taking = true
 	c.resumeStalled()
 	c.answerCalls()
 	if c.frames != nil || time.Since(c.pingedUsAt) >= pongWithin {
@@ -159,7 +121,7 @@ func (c *conn) takeBacklog() (frames *bytes.Buffer, open bool) {
 	if c.stalled.Len() > 0 && c.window > 0 {
 		c.wakeWriter()
 	}
-	frames, c.frames, c.taking = c.frames, nil, false
+	frames, c.frames = c.frames, nil
 	c.writing.Store(frames != nil)
 	c.drained.Signal()
 	return frames, !c.closed

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/kestrel-odds/homeward/internal/transport/convoy"
 )
 
 // Server serves connections. All of its fields are required.
@@ -18,8 +16,6 @@ type Server struct {
 	Handler  http.Handler
 	Limits   Limits
 	ErrorLog *log.Logger
-
-	writers convoy.Convoy // Of the connections whose calls have answers.
 
 	mu       sync.Mutex
 	conns    map[*conn]bool

@@ -22,8 +22,6 @@ type polledConn struct {
 	// hungUp overrules it, since the end of the stream may have arrived together with the last bytes.
 	hungUp atomic.Bool
 
-	attendant atomic.Pointer[attendant] // Nil unless the reader is a coroutine.
-
 	inUse  sync.RWMutex // Keeps fd from being closed, and so perhaps reused, during a system call.
 	fd     int
 	closed atomic.Bool
@@ -51,11 +49,7 @@ func (c *polledConn) notice(events uint32) {
 	}
 	if events&(unix.EPOLLIN|broken) != 0 {
 		c.readable.Store(true)
-		if a := c.attendant.Load(); a != nil {
-			c.poller.readers.Join(a)
-		} else {
-			c.in.wake()
-		}
+		c.in.wake()
 	}
 	if events&(unix.EPOLLOUT|broken) != 0 {
 		c.out.wake()
@@ -65,7 +59,7 @@ func (c *polledConn) notice(events uint32) {
 func (c *polledConn) Read(p []byte) (int, error) {
 	c.in.turn.Lock()
 	defer c.in.turn.Unlock()
-	for ; ; c.awaitInput() {
+	for ; ; c.in.wait() {
 		if err := c.usable(&c.in); err != nil || len(p) == 0 {
 			return 0, c.describe("read", err)
 		}
@@ -85,14 +79,6 @@ func (c *polledConn) Read(p []byte) (int, error) {
 			}
 			return n, nil
 		}
-	}
-}
-
-func (c *polledConn) awaitInput() {
-	if a := c.attendant.Load(); a != nil {
-		a.pause(struct{}{})
-	} else {
-		c.in.wait()
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
-	"github.com/kestrel-odds/homeward/internal/transport/convoy"
 )
 
 // Poller watches sockets in place of Go's runtime, so that what arrives can be left to gather for a moment.
@@ -27,7 +26,6 @@ type Poller struct {
 	sockets  int
 	gate     *os.File
 	alarm    *pause.Alarm
-	readers  convoy.Convoy
 	events   [256]unix.EpollEvent
 
 	mu    sync.Mutex
