@@ -238,6 +238,36 @@ func TestWhichEntranceARegionHas(t *testing.T) {
 	}
 }
 
+func TestARegionThatHasSteppedAsideHasNoEntrance(t *testing.T) {
+	in := func(id topology.NodeID, role shard.Role, aside bool) option {
+		return option{node: id, replicaState: replicaState{role: role, epoch: 1}, staying: true, slow: aside, aside: aside}
+	}
+	for name, c := range map[string]struct {
+		options []option
+		want    string
+	}{
+		"all of it":          {[]option{in(n1, shard.Following, true), in(n2, shard.Following, true), in(s1, shard.Owning, false)}, "[south-1]"},
+		"one node":           {[]option{in(n1, shard.Following, true), in(n2, shard.Following, false), in(s1, shard.Owning, false)}, "[north-2 south-1]"},
+		"as has the owner":   {[]option{in(n1, shard.Following, true), in(s1, shard.Owning, true)}, "[north-1 south-1]"},
+		"with the shard yet": {[]option{in(n1, shard.Owning, true), in(s1, shard.Following, false)}, "[north-1 south-1]"},
+	} {
+		if got := plan(n3, topology.Shard(topology.North, 0), c.options).Entrances; fmt.Sprint(got) != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestADeposedOwnersFollowersCountAsOwnerless(t *testing.T) {
+	at := func(id topology.NodeID, role shard.Role) option {
+		return option{node: id, replicaState: replicaState{role: role, epoch: 1}, staying: true}
+	}
+	options := []option{at(n1, shard.Ownerless), at(n2, shard.Following), at(s1, shard.Ownerless)}
+	disown(at(n1, shard.Owning), options)
+	if got := plan(s1, topology.Shard(topology.North, 0), options).Nearest; got != s1 {
+		t.Errorf("south-1 sends its bets to %v, which has yet to hear that its owner has stepped down", got)
+	}
+}
+
 func TestWhichReaderARegionHas(t *testing.T) {
 	in := func(id topology.NodeID, role shard.Role) option {
 		return option{node: id, replicaState: replicaState{role: role, epoch: 1}, staying: true}
