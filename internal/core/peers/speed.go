@@ -99,7 +99,7 @@ func (v *View) judgeSpeed(local Local) {
 	own.Faltering = s.unwell.on && s.cause() == Starved
 	own.Stalling = own.Faltering && s.stalls > 1
 	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
-	onTrial := own.Slow == SlowLinks && mayRehearse(v)
+	onTrial := own.Slow == SlowLinks && !local.Stranded && mayRehearse(v)
 	if s.unwell.on || shared || onTrial && slices.ContainsFunc(v.all, v.betsQueueFor) {
 		s.unwellAt = s.ran
 	}

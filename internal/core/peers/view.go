@@ -214,7 +214,8 @@ type Local struct {
 	RoomForResolves  bool
 	Spare            Spare
 	Logged           int64 // The bytes of all the entries that its replicas have written since the boot.
-	Ownerless        bool  // Some replica knows of no owner that takes bets.
+	Ownerless        bool  // Some replica knows of no owner that takes bets, for longer than a handover explains.
+	Stranded         bool  // Some shard has no owner that is well.
 }
 
 // Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers

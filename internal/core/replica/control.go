@@ -13,6 +13,10 @@ import (
 // Role returns what the replica can do for clients, and in which epoch.
 func (r *Replica) Role() (Role, topology.Epoch) { return r.outlook.role() }
 
+// InHandover reports whether the owner has only just handed over. Too few bets gather meanwhile to make a crowd. If they
+// were rationed as one, over a path that was narrow a minute ago, most would be dropped, and wait to be forwarded again.
+func (r *Replica) InHandover() bool { return r.now.Mono < r.election.handoverUntil }
+
 // HoldsLease reports whether a majority has just promised this replica the shard, even if it cannot yet take bets.
 func (r *Replica) HoldsLease() bool { return r.tenure != nil && !r.tenure.lapsed() }
 

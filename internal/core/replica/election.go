@@ -17,17 +17,18 @@ import (
 type election struct {
 	cfg *Config
 
-	able       bool // It has been able to win since ableSince.
-	ableSince  lease.Instant
-	quietUntil lease.Instant  // It does not stand before then, to give another candidate time.
-	campaign   *campaign      // Its own candidacy, if it is standing.
-	early      *earlyBid      // Its bid for the next epoch, if that has gone ahead of its candidacy.
-	offers     []heldOffer    // Votes for the next epoch that have come unasked.
-	bidUpTo    topology.Epoch // The highest for which one has.
-	bid        *bid           // Another's request for a vote, held until this replica's promise runs out.
-	timeouts   lease.BackOff  // See electionTimeouts.
-	setbacks   lease.BackOff  // See electionRests.
-	wonInSwap  topology.Epoch // The last epoch for which it had a majority during a swap. See mustWinAgain.
+	able          bool // It has been able to win since ableSince.
+	ableSince     lease.Instant
+	handoverUntil lease.Instant  // See Replica.InHandover.
+	quietUntil    lease.Instant  // It does not stand before then, to give another candidate time.
+	campaign      *campaign      // Its own candidacy, if it is standing.
+	early         *earlyBid      // Its bid for the next epoch, if that has gone ahead of its candidacy.
+	offers        []heldOffer    // Votes for the next epoch that have come unasked.
+	bidUpTo       topology.Epoch // The highest for which one has.
+	bid           *bid           // Another's request for a vote, held until this replica's promise runs out.
+	timeouts      lease.BackOff  // See electionTimeouts.
+	setbacks      lease.BackOff  // See electionRests.
+	wonInSwap     topology.Epoch // The last epoch for which it had a majority during a swap. See mustWinAgain.
 	// distance is how much longer than usual a round trip to a majority takes. Every wait for
 	// another replica grows by it. Otherwise rivals would stand before they had heard of each
 	// other, and votes would come after their campaign had ended.
@@ -144,6 +145,8 @@ func (e *election) onParting(now lease.Instant, p *parting) {
 }
 
 func (e *election) keepQuiet(until lease.Instant) { e.quietUntil = until }
+
+func (e *election) onHandover(now lease.Instant) { e.handoverUntil = now.Add(usualTrip) }
 
 // withdraw ends the campaign or the early bid, if there is one.
 func (e *election) withdraw() { e.campaign, e.early = nil, nil }

@@ -227,6 +227,7 @@ func (r *Replica) part(p *parting) {
 // onHeirNamed is called when the owner has handed over, with its log ending at end. The heir
 // stands, and the other replicas hold back so that they do not split its vote.
 func (r *Replica) onHeirNamed(heir topology.NodeID, end shardlog.Point) {
+	r.election.onHandover(r.now.Mono)
 	distance := r.group.distance()
 	if node := r.group.node(heir); node.Chosen { // It may be much further away than a majority is.
 		distance = max(distance, node.RoundTrip)

@@ -72,9 +72,13 @@ func TestNoShardGoesHomeWhileTheWayOutIsThin(t *testing.T) {
 		t.Errorf("North's shard moved %d times, and a bet waited for %v", trial.moves[0], waited)
 	}
 	trial.saboteur.relent()
+	mended := trial.now
+	for range 3 {
+		trial.load.run() // Enough bets for the hand-over to gather some.
+	}
 	trial.runFor(stallLimit)
-	if trial.moves[0] != 2 || trial.violation != nil {
-		t.Errorf("with the link mended it has moved %d times, with %v", trial.moves[0], trial.violation)
+	if waited := trial.longestWait(mended); trial.moves[0] != 2 || waited >= waitLimit || trial.violation != nil {
+		t.Errorf("with the link mended it has moved %d times, and a bet waited for %v, with %v", trial.moves[0], waited, trial.violation)
 	}
 }
 
