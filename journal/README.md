@@ -129,7 +129,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Packet loss](packet-loss.md): a lossy link is striped over many connections. BBR was nearly as good.
 - [The HTTP shortcut](http-shortcut.md) saved 1 ms, recorded bets that it should have refused, and is gone.
 - [Streams that were reset](streams-that-were-reset.md): following RFC 9113, and not the library, where callers share a connection.
-- [The cost of a call](cost-of-a-call.md): grpc-go against HTTP/2 of our own, and reading sockets at intervals.
+- [The cost of a call](cost-of-a-call.md): grpc-go against HTTP/2 of our own, and reading sockets at intervals. [Single calls and old keys](single-calls-and-old-keys.md) has what they cost on the big day, and why each connection keeps its goroutines.
 - [The big day](big-day.md): a load that one machine can offer, and what it showed. [A lean load](a-lean-load.md) replaced its senders.
 - [The big day on separate machines](big-day-on-separate-machines.md): does it hold when each node has its own?
 - [Rests](rests.md): fewer turns while CPU is short, and what else ended the big day's collapse.

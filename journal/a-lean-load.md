@@ -4,7 +4,7 @@
 
 - **Decision:** nine tenths of the big day and of `drill one-market`, and every single call of any load, come from one sender that owns its sockets and has no goroutine, timer or allocation of its own for a request. A tenth stays on the Go SDK.
 - **The number:** on two cores it offered the whole burst at `--scale 0.35`, 87,500 bets a second with their reads and old keys, in four runs of five. The old load managed 39,000 to 59,000. One market costs it 2.6 µs a bet, where the SDK alone took 8.6.
-- **Price:** a second copy of the SDK's routing and hedging, which must follow the first. Its own readers of protobuf and JSON. An answer waits up to a millisecond to be read. **The whole burst was not run:** it needs about 3.7 cores by extrapolation, against a goal of 3.
+- **Price:** a second copy of the SDK's routing and hedging, which must follow the first. Its own readers of protobuf and JSON. An answer waits up to a millisecond to be read. [At full scale](#at-full-scale) it takes 3.6 cores, and 5.7 in a burst, against a goal of 3.
 
 ## The problem
 The load took 10 cores in the big day's burst, and was over 20 ms late with 16 to 37% of its requests. A prototype of a faster bet's path had a p99.9 of 145 to 193 ms
@@ -65,6 +65,27 @@ So a million a second needs about three cores. It has four lean senders, each of
 - The SDK's streams now pass through the relay. Only lean senders go round it, and they hide a dead machine's resets from themselves.
 - Calls through `net/http` end at the sender's next turn, up to a millisecond later.
 - The history's format is unchanged. Adding an entry is about a tenth of the load's CPU, and the stored form must open for ever, so a second one was not worth it.
+
+## At full scale
+On a quiet 32-core VM, every big day was void: the load was late with 0.4 to 1.6% of its requests. We logged each sender's stalls and busy time in days of 30 s, and found two causes. Both were in the bursts.
+
+- **Its collector.** A burst filled the room for garbage, so nearly each had a collection, of 100 to 400 ms. The world stopped for at most 7 ms of that, but senders stalled for up to 86.
+- **Its senders of single calls were busy for 85 to 100% of their time,** so they could not catch up. A call's write takes 14 µs there, since on loopback it also pays for the receiving.
+
+The start and the SDK's tenth were not at fault.
+
+| | Late, in % of requests |
+| --- | --- |
+| Before, with faults | 4.1 (the host stole 6%), 1.2, 1.3 |
+| The nodes at `nice` 10. Not kept: it was not enough, and would starve them beside other programs | 0.19, 0.57, 0.31 |
+| Collecting just before each burst, with room to last through it, and twice the senders. Twelve days of 24 s, without faults | At most 0.052 in eleven, and 1.0 in one where the host stole 9% |
+
+Those two cures were made together. The room is now up to 2 GiB, where it began at 0.7.
+
+The load's 4.0 cores on average did not change. Of those, 1.15 are the reads and writes of its lean sockets, nearly all for single calls. About 0.6 are the SDK's tenth, 0.4 reading answers on streams, 0.3 waking up, and 0.2 the history.
+
+**The relay** takes 2.6 to 2.9 cores in the calm, and 1.8 in a burst, when frames are fewer and larger. Half of that is its reads and writes, and three tenths the scheduler. An eighth was the runtime's monitor thread, which raw system calls now leave asleep.
+Its total did not fall, since the nodes meanwhile spent a quarter more on sending frames. The big day loses only whole regions, so links within one could go round the relay. That would change the test, and was not tried.
 
 ## When to decide again
 If a run at full scale on a quiet machine is `void` for its load. What is left is the write for each single call, which is part of the workload, then the SDK's tenth, and then parsing.

@@ -46,6 +46,6 @@ The inbox sorts calls into slabs, and not the gateway. So single calls from many
 - The goals are 1,000,000 and 600,000 a second. Credits ramp up slowly and bunch near their limit, and we have not separated their share of the gap from the loop's.
 - A call that is relayed from another node, an errand, and a funded bet that waits for its debit are still held decoded.
 - An owner applies the records that it has just decided by decoding them, and hashes entries on the loop.
-- Single calls, old keys and reads cost what they did.
+- [Single calls and old keys](single-calls-and-old-keys.md) are still far above their goals.
 
 Decide again if, with credits out of the way, the loop stays above 1 µs a bet.
