@@ -24,8 +24,8 @@ type census struct {
 	allMarkets bool
 }
 
-// One step takes about a quarter of a millisecond.
-const chunksPerStep, marketsPerStep = 4, 2048
+// One step takes about half a millisecond.
+const chunksPerStep, marketsPerStep = 12, 2048
 
 // TryBooks returns the books as applied, or nil if it takes more than a moment to add them up. The
 // caller must then call CountBooks between other work, and try again once that has returned false.

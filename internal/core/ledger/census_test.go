@@ -8,7 +8,7 @@ import (
 )
 
 func TestBooksThatTakeManyStepsAreRightAsOfTheLast(t *testing.T) {
-	const accounts, markets = 60_000, 3 * marketsPerStep
+	const accounts, markets = 100_000, 3 * marketsPerStep
 	l, random := &Ledger{Funds: newFunds(0, nil)}, rand.New(rand.NewPCG(1, 2))
 	balances, escrows := map[string]int64{}, map[string]int64{}
 	change := func(newOnes int) {

@@ -145,3 +145,21 @@ func TestAFreezeInAnOldCheckpointHidesAnExclusionIfItMay(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkLoadFunds loads a shard's share of 100 million accounts, from four folded states.
+func BenchmarkLoadFunds(b *testing.B) {
+	const each = 2_100_000
+	var states []State
+	for i := range 4 {
+		f := newFunds(0, nil)
+		for n := range each {
+			*f.accounts.change(fmt.Sprint("north.a", i*each+n)) = account{balance: 1e5, position: 1, entry: 1e6, time: 1.8e15, status: schema.Open, opened: true}
+		}
+		states = append(states, mustFold(b, stateOfFunds(&f)))
+	}
+	for b.Loop() {
+		if f := newFunds(0, nil); loadFunds(&f, states...) != nil {
+			b.Fatal("it cannot be loaded")
+		}
+	}
+}

@@ -52,6 +52,7 @@ type calls struct {
 	stored      ledger.Batches // The log, read through the stores.
 	lookups     [replica.ReadStoredPage + 1]lookups
 	ownerReads  fifo.Queue[ownerRead]
+	countedAt   lease.Instant // See countBooks.
 	timedBets   timedBets
 	payments    payments
 	parked      parked

@@ -128,13 +128,13 @@ func (c *calls) readsNeedRound() bool {
 // confirmReads goes on with the owner reads that have waited for enough, and reports whether it left any.
 func (c *calls) confirmReads() (more bool) {
 	lease, _ := c.host.leadership()
-	more = c.ledger != nil && c.ledger.Funds.CountBooks() // For a read that will be sent again.
+	c.countBooks()
 	for n := 0; c.ownerReads.Len() > 0; n++ {
 		switch read := c.ownerReads.At(0); {
 		case c.now.Since(read.since) > MaxWait:
 			c.refuse(&read.queued, call.Unavailable, c.replica.WhyWaiting())
 		case c.ledger.Applied() < read.after || !lease.Confirmed(read.round):
-			return more
+			return false
 		case n >= maxConfirmed:
 			return true
 		default:
@@ -146,7 +146,16 @@ func (c *calls) confirmReads() (more bool) {
 		}
 		c.ownerReads.Pop()
 	}
-	return more
+	return false
+}
+
+// countBooks works for a read that will be sent again. It takes one step in a turn, and asks for
+// no more, or the node would give it all the time that it allows a replica which is behind.
+func (c *calls) countBooks() {
+	if c.ledger != nil && c.countedAt != c.now {
+		c.countedAt = c.now
+		c.ledger.Funds.CountBooks()
+	}
 }
 
 // failReads answers the waiting owner reads as undecided, when the owner steps down.
