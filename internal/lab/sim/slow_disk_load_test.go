@@ -78,9 +78,10 @@ func TestAnHeirWaitsForTheVotesOfSlowDisks(t *testing.T) {
 			for _, n := range s.nodes("witness") {
 				n.disk.slowBy = sync
 			}
-			s.play("crash north\nuntil south-1 serving\nkill south-1\nuntil south-2 serving\nstart south-1\nuntil south-2 handed over")
-			s.elected = nil
+			s.play("crash north\nuntil south-1 serving\nkill south-1\nuntil south-2 serving")
 			next := statusOf(s.nodes("south-2")[0]).Epoch + 1
+			s.play("start south-1\nuntil south-2 handed over")
+			s.elected = nil
 			s.play("run 3s")
 			if epoch := statusOf(s.nodes("south-1")[0]).Epoch; epoch != next || !slices.Equal(s.elected, []string{"south-1"}) {
 				t.Errorf("the handover ended in epoch %d, and not in %d; elected: %v", epoch, next, s.elected)
