@@ -100,6 +100,8 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [What became of the bugs that were known at `2920495c`](what-became-of-the-known-bugs.md), with later finds and leads.
 - [What the fixes after `2920495c` cost](what-the-money-fixes-cost.md): about 9% more CPU.
 - [The baseline](baseline.md), and the same runs now.
+- [A hundred million accounts](a-hundred-million-accounts.md): a table that never copies itself, and checkpoints that are folded as streams.
+- [Even owners](even-owners.md): a new node takes its share and no more, and an operator may move a shard.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
 - [Volumes](volumes.md): old entries in compressed columns, boundaries that need no entry, and backups that are verified in one pass.

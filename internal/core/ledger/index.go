@@ -158,7 +158,7 @@ func (s Span) extend(t Span) Span {
 type Checkpoint struct {
 	Applied uint64
 	Epoch   topology.Epoch // Of that entry.
-	State   []byte         // The resident markets and the funds, which a restart loads.
+	State   []byte         // The resident markets and the funds, which a restart loads. It is overwritten once it has been saved.
 	Rows    []Row          // The other markets, which are loaded on demand. They are in no order.
 }
 

@@ -19,7 +19,7 @@
 //
 // Memory does not grow with history. A run keeps only its footer in memory, the
 // trees' inner pages share one bounded cache, and runs are written and merged a
-// chunk at a time.
+// chunk at a time. So are their states, but for the resident markets.
 //
 // All files go through a files.FS, and all background work through a
 // background.Runner. With the same Options, the same calls write the same bytes.
