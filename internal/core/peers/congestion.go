@@ -21,6 +21,8 @@ type congestion struct {
 	// away means that the peer has fallen silent after a steady spell. Frames that wait for it to come
 	// back say nothing of the path. If it keeps falling silent it is starved, and its queue is real.
 	away bool
+	// backAt is the peer's own stamp as it came back. The frames that it had sent by then have waited out the same silence.
+	backAt lease.Instant
 
 	narrowAt, narrowUntil lease.Instant // See Facts.LatelyCongested.
 	judgedAt              lease.Instant
@@ -35,7 +37,7 @@ type congestion struct {
 func (v *View) noteConfirmed(p *Peer, stamps [Bulk]lease.Instant) {
 	c := &p.congestion
 	if c.away {
-		c.since = v.now.Awake
+		c.since, c.backAt = v.now.Awake, p.in[Control].newest
 		c.away = !p.InTouch
 	}
 	enough := congestedBy
@@ -83,7 +85,8 @@ func (v *View) noteGrowth(p *Peer) {
 
 // noteArrival looks for a queue on the way from a peer. The way back is then most likely as narrow.
 func (v *View) noteArrival(p *Peer, e Envelope) {
-	if e.Channel == Live && e.Via == p.in[Control].via && p.in[Control].newest.Since(e.Stamp) > congestedBy && !p.congestion.away {
+	overtaken := e.Channel == Live && e.Via == p.in[Control].via && p.in[Control].newest.Since(e.Stamp) > congestedBy
+	if waitedOutSilence := p.congestion.away || e.Stamp <= p.congestion.backAt; overtaken && !waitedOutSilence {
 		p.congestion.foundNarrow(v.now.Awake)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 func TestOnlyAQueueIsCongestion(t *testing.T) {
@@ -208,4 +209,31 @@ func TestAPathThatIsFoundNarrowAsItsPeerRestartsIsSoonWideAgain(t *testing.T) {
 	w.want("narrow", v.Of(s1).Narrow(), true)
 	w.run(2 * narrowFor)
 	w.want("later", v.Of(s1).Narrow(), false)
+}
+
+// A connection delivers what it has held through a cut, and Control's share of that comes first.
+func TestFramesThatWaitedOutACutDoNotMakeTheWayBackNarrow(t *testing.T) {
+	w := newWorld(t)
+	w.run(2 * congestedFor)
+	v := w.views[s1]
+	north := v.Peer(n1)
+	w.delay(s1, []topology.NodeID{n1, n2, w1}, cut)
+	w.idle = true
+	w.run(time.Second)
+	sentInCut := w.views[n1].now.Awake
+	w.run(time.Second)
+	clear(w.extra)
+	for !north.InTouch || north.congestion.away {
+		w.run(tick)
+	}
+	sentAfter := w.views[n1].now.Awake
+	w.run(2 * congestedBy)
+	for _, c := range []struct {
+		stamp  lease.Instant
+		narrow bool
+	}{{sentInCut, false}, {sentAfter, true}} {
+		v.noteArrival(north, Envelope{Channel: Live, Via: north.in[Control].via, Stamp: c.stamp})
+		w.run(tick)
+		w.want("narrow", north.Narrow(), c.narrow)
+	}
 }
