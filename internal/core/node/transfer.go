@@ -22,6 +22,7 @@ const (
 	// The largest window is half of what a connection may queue, and 230 MB/s between regions that are 35 ms apart.
 	leastWindow, largestWindow = 4 << 10, 8 << 20
 	largestChunk               = 256 << 10
+	chunksPerWindow            = 8
 	// maxDonorJobs bounds the questions that a donor is working on. More are dropped.
 	maxDonorJobs = 256
 )
@@ -55,23 +56,28 @@ type transfer struct {
 type window struct {
 	bytes    int
 	quickest time.Duration
+	late     int // Answers in a row.
 }
 
+// answered goes by the quickest of a window's answers, as CoDel does. A queue delays them all, but a node that is short of CPU only some.
 func (w *window) answered(size int, took time.Duration) {
-	if w.quickest = min(w.quickest, took); took > w.quickest+rebuildDelay {
-		if w.bytes == leastWindow { // The delay is not of its making, so the path itself has become longer.
-			w.quickest += (took - w.quickest) / 8
-		}
-		size /= -2
+	if w.quickest = min(w.quickest, took); took <= w.quickest+rebuildDelay {
+		w.bytes, w.late = min(w.bytes+size, largestWindow), 0
+		return
 	}
-	w.bytes = min(max(w.bytes+size, leastWindow), largestWindow)
+	if w.bytes == leastWindow { // The delay is not of its making, so the path itself has become longer.
+		w.quickest += (took - w.quickest) / 8
+	}
+	if w.late++; w.late >= chunksPerWindow {
+		w.bytes = max(w.bytes-size/2, leastWindow)
+	}
 }
 
 // windowOf returns a donor's window, and how much of it is in use.
 func (rb *rebuilder) windowOf(donor topology.NodeID) (w *window, used int) {
 	n := rb.node
 	if rb.windows[donor] == nil {
-		rb.windows[donor] = &window{leastWindow, math.MaxInt64}
+		rb.windows[donor] = &window{bytes: leastWindow, quickest: math.MaxInt64}
 	}
 	for _, r := range n.replicas {
 		if b := r.rebuild; b != nil && b.transfer != nil && b.donor == donor {
@@ -137,7 +143,7 @@ func (b *rebuild) askForChunks() {
 	w, used := b.node.rebuilder.windowOf(b.donor)
 	for t.asking < len(t.files) && used < w.bytes {
 		file := t.files[t.asking]
-		size := int(min(int64(max(w.bytes/8, leastWindow)), largestChunk, file.Size-t.next))
+		size := int(min(int64(max(w.bytes/chunksPerWindow, leastWindow)), largestChunk, file.Size-t.next))
 		b.ask(chunk{shard: b.replica.ID(), name: file.Name, offset: t.next, size: size})
 		t.pending, used = t.pending+size, used+size
 		if t.next += int64(size); t.next == file.Size {

@@ -3,14 +3,12 @@ package node
 import (
 	"testing"
 	"time"
-
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // A starved machine answers late whatever the window is. The rebuild gives way, and must not stay at its least for long.
 func TestARebuildRecoversFromADelayThatIsNotOfItsMaking(t *testing.T) {
 	const trip = 100 * time.Millisecond
-	w := window{largestWindow, time.Millisecond}
+	w := window{bytes: largestWindow, quickest: time.Millisecond}
 	var atLeast time.Duration
 	for range time.Minute / trip {
 		size := min(max(w.bytes/8, leastWindow), largestChunk)
@@ -27,10 +25,7 @@ func TestARebuildRecoversFromADelayThatIsNotOfItsMaking(t *testing.T) {
 }
 
 func TestARebuildIsNotHeldAtItsLeastByARareQuickAnswer(t *testing.T) {
-	if knownissue.StillFails(t, "a-rebuild-crawls-beside-a-starved-node", "the window stayed at about") {
-		return
-	}
-	w, copied := window{leastWindow, time.Millisecond}, 0
+	w, copied := window{bytes: leastWindow, quickest: time.Millisecond}, 0
 	for round := range 600 {
 		trip := 100 * time.Millisecond
 		if round%8 == 0 {
