@@ -1,6 +1,6 @@
 # Catching up at the peak
 
-This stands.
+This stands. [A later entry](what-bets-leave-over.md) widens the reads of a follower that is not throttled.
 
 - **Decision:** an append that was refused is no longer timed, and the reads for a throttled follower grow for as long as each takes under 120 ms. An owner paces its reads only while it can commit bets without the replicas that lag.
 - **The number:** at the peak, a wiped region has every copy of 35 s of bets after 2.8 to 3.1 s, where it took 29. That is 11 to 12 times the rate at which the final wrote them.

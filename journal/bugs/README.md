@@ -8,7 +8,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
 - [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)
-- [A rebuild crawls beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
@@ -222,6 +221,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A rebuild crawled beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
 - [A voter that had been vouched for was taken for a replaced machine](a-voter-that-went-back-needs-an-operator.md)
 - [A region that relays for the witness catches up by one append a second](a-relay-catches-up-one-append-a-second.md)
 - [A stop waited behind its program's other traffic, and a feed that paused was cut](a-stop-waits-behind-bulk-work.md)
