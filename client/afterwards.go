@@ -86,13 +86,13 @@ func (c *Client) CancelBet(ctx context.Context, cancel Cancel) (Receipt, error) 
 }
 
 // ReleaseBet records a release, as [Client.PlaceBet] records a bet. If it was accepted, its record's
-// Amount went back to the account. It needs the role funds, and waits while a halt is in force.
+// Amount went back to the account. It needs the role settling, and waits while a halt is in force.
 func (c *Client) ReleaseBet(ctx context.Context, release Release) (Receipt, error) {
 	r := c.await(ctx, release)
 	return r.Receipt, r.Err
 }
 
-// PayOut records a payout, as [Client.PlaceBet] records a bet. It needs the role funds, and waits while a halt is in force.
+// PayOut records a payout, as [Client.PlaceBet] records a bet. It needs the role settling, and waits while a halt is in force.
 func (c *Client) PayOut(ctx context.Context, payout Payout) (Receipt, error) {
 	r := c.await(ctx, payout)
 	return r.Receipt, r.Err

@@ -32,7 +32,7 @@ type Voided struct {
 // and no bet has been released. If that payout raced this call, which may so have closed the market,
 // ErrPaidOut is the cause of an InDoubtError. Once a bet has been released, payouts are rejected.
 //
-// It needs the role funds. Closing needs trading, so unless the market is closed already it needs admin.
+// It needs the role settling. Closing needs trading, so unless the market is closed already it needs admin.
 // progress, if it is not nil, is called after each release, on the caller's goroutine.
 func (c *Client) VoidMarket(ctx context.Context, market string, progress func(Voided)) (Voided, error) {
 	var voided Voided

@@ -49,6 +49,21 @@ A new deposit to a limited account waits for the end of the hold, since its coun
 
 A statement has an anchor at every 32nd position. A read bisects those, which for a million entries is 15 reads of the log, and then reads the gap. No index by time was needed.
 
+## Figures
+
+On two cores of a busy 32-core machine, so small differences are noise.
+
+| `BenchmarkDebit`: an owner's ledger, among two million accounts | No limit | One | Three |
+| --- | ---: | ---: | ---: |
+| µs a debit, in three runs | 4.0 to 4.4 | 4.7 to 5.3 | 4.9 to 5.3 |
+
+So limits cost an owner 0.6 to 1.0 µs a bet, and each other replica less. A funded bet costs the cluster about 120 µs.
+
+| A statement of 1,001,100 entries, on 1+1+1 nodes 35 ms apart | Owner read, ms | Local read |
+| --- | ---: | ---: |
+| The newest 1,000, written one at a time | 43 to 59 | 6 to 17 |
+| 100 from a time near its start | 37 to 48 | 1 to 7 |
+
 ## What should make us decide again
 
 A regulator that demands rolling windows, or local midnight. The second needs only an offset in the entry.

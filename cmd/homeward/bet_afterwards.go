@@ -41,7 +41,7 @@ func newBetRelease(f *requestFlags) *cobra.Command {
 		Long: `Give back some or all of a bet's liability, whatever the market's status. A bet's releases
 never add up to more than its liability. The same request id is released once, however often
 you run this, and --amount needs one. The exit code is 0 only if the release was accepted.
-It needs the role funds.`,
+It needs the role settling.`,
 		Example: `  homeward bet release north.final ana b7 --cause void
   homeward bet release north.final ana b7 --cause lapsed --amount 1200 --request-id lapse-1`,
 		Args: wantArgs(3, 3),

@@ -19,7 +19,7 @@ func newMarketPayout(f *requestFlags) *cobra.Command {
 		Short: "Pay from a market's escrow to an account, or to all those in a file",
 		Long: `Pay winnings or commission from a market's escrow, in minor units. The same market, account
 and request id are paid once, however often you run this. A market cannot be voided while
-it has a payout: see market resettle. It needs the role funds.
+it has a payout: see market resettle. It needs the role settling.
 
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
 is sent unless every line is valid, the amounts add up to --total, the market's payouts that
@@ -141,7 +141,7 @@ func explainVoid(market string, err error) error {
 	case errors.Is(err, client.ErrPaidOut):
 		return fmt.Errorf("%s has been paid out, so its bets cannot all be given back, and none was: to take the payouts back first, use homeward market resettle --void", market)
 	case errors.Is(err, client.ErrDenied):
-		return fmt.Errorf("%w\nuse a token of the role admin, or have a trader run homeward market close %s and then use one of the role funds", err, market)
+		return fmt.Errorf("%w\nuse a token of the role admin, or have a trader run homeward market close %s and then use one of the role settling", err, market)
 	}
 	return fmt.Errorf("%s is not yet void, and it is safe to run this again: %w", market, err)
 }

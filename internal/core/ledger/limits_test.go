@@ -112,7 +112,7 @@ func TestNobodyEndsAnExclusionBeforeItsTime(t *testing.T) {
 	r.want(t, schema.AccountFrozen, setAccount("soon", schema.Open, version), until-1)
 
 	for i := range schema.MaxStops { // Its stop is merged with others.
-		version = r.want(t, 0, setAccount(fmt.Sprint("more", i), schema.Excluded, 0), now).Version
+		r.want(t, 0, setAccount(fmt.Sprint("more", i), schema.Excluded, 0), now)
 	}
 	freeze := r.want(t, 0, setAccount("inquiry", schema.Frozen, 0), now)
 	r.want(t, schema.AccountFrozen, cashier(schema.Deposit, "behind-a-freeze", 5), now)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
@@ -125,5 +126,15 @@ func TestReadsOfAMarketWithManySuspensionsFitStockClients(t *testing.T) {
 	replies := slices.Repeat([]reply{{reading: &call.Reading{View: schema.View{Stops: stops}}}}, convert.MaxBatch)
 	if size := len(fillMessage(replies)) * len(stops); size > 2<<20 {
 		t.Errorf("one message has %d bytes of suspensions", size)
+	}
+}
+
+func TestReadsOfAnAccountWithEveryLimitFitStockClients(t *testing.T) {
+	longest := schema.Limit{Kind: schema.DepositLimit, Period: schema.Monthly, Amount: 1e17, Used: 1e16, EndsAt: 1 << 51, RisesTo: 1e17, RisesAt: 1 << 51}
+	reading := &call.Reading{View: schema.View{Limits: slices.Repeat([]schema.Limit{longest}, schema.MaxLimits)}}
+	one, err := protojson.Marshal(convert.EncodeAccount(reading))
+	must(t, err)
+	if size := len(fillMessage(slices.Repeat([]reply{{reading: reading}}, convert.MaxBatch))) * len(one); size > 2<<20 {
+		t.Errorf("one message has %d bytes of limits", size)
 	}
 }

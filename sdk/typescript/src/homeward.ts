@@ -107,14 +107,14 @@ export class Homeward {
   }
 
   /**
-   * Gives back an amount of a bet's liability, or without one all that is left. It needs the role funds.
+   * Gives back an amount of a bet's liability, or without one all that is left. It needs the role settling.
    * The request id is required: a program that repeats its work after a crash must repeat the id too.
    */
   async releaseBet(release: MessageInitShape<typeof ReleaseBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
     return receipt(await this.write(BetService.method.releaseBet, release, options), keyOf(release, RecordKind.RELEASE));
   }
 
-  /** Pays winnings or commission from a market's escrow. Like a release, it needs the role funds and a request id. */
+  /** Pays winnings or commission from a market's escrow. Like a release, it needs the role settling and a request id. */
   async payOut(payout: MessageInitShape<typeof PayOutRequestSchema>, options?: CallOptions): Promise<Receipt> {
     return receipt(await this.write(MarketService.method.payOut, payout, options), keyOf(payout, RecordKind.PAYOUT));
   }

@@ -31,12 +31,6 @@ func funds(t *testing.T, s sdk) {
 	d.want(place(bets+"late", 1), "record "+bets+"late REJECTED")
 	d.want(do("withdraw", ana+"w2", 40), "entry "+ana+"w2 ACCEPTED 7 10")
 
-	// A limit of zero is not taken for none.
-	const bo = "/north.bo/"
-	d.want(do("limit", bo+"l", 0), "entry "+bo+"l ACCEPTED 1 0")
-	d.want(do("limit", bo+"l", 5), "error conflict")
-	d.want(do("deposit", bo+"d", 1), "entry "+bo+"d REJECTED 2 0")
-
 	// The key that comes with a doubt resolves the withdrawal, and a payout's cannot be taken for an entry's.
 	_, err := c.Client().Halt(t.Context(), "storm", func(client.Progress) {})
 	harness.Must(t, err)
@@ -52,4 +46,10 @@ func funds(t *testing.T, s sdk) {
 	if len(fed) != entries || fed[1] != "entry "+bets+"k ACCEPTED 2 30" {
 		t.Errorf("the feed has the entries %q", fed)
 	}
+
+	// A limit of zero is not taken for none.
+	const bo = "/north.bo/"
+	d.want(do("limit", bo+"l", 0), "entry "+bo+"l ACCEPTED 1 0")
+	d.want(do("limit", bo+"l", 5), "error conflict")
+	d.want(do("deposit", bo+"d", 1), "entry "+bo+"d REJECTED 2 0")
 }

@@ -98,7 +98,7 @@ public final class Homeward implements AutoCloseable {
   }
 
   /**
-   * Gives back an amount of a bet's liability, or without one all that is left. It needs the role funds.
+   * Gives back an amount of a bet's liability, or without one all that is left. It needs the role settling.
    * The request id is required: a program that repeats its work after a crash must repeat the id too.
    */
   public Receipt releaseBet(ReleaseBetRequest request) throws InDoubtException, HomewardException {
@@ -109,7 +109,7 @@ public final class Homeward implements AutoCloseable {
     return writeAsync(BetServiceGrpc.getReleaseBetMethod(), request);
   }
 
-  /** Pays winnings or commission from a market's escrow. Like a release, it needs the role funds and a request id. */
+  /** Pays winnings or commission from a market's escrow. Like a release, it needs the role settling and a request id. */
   public Receipt payOut(PayOutRequest request) throws InDoubtException, HomewardException {
     return awaitWrite(payOutAsync(request));
   }
@@ -168,7 +168,7 @@ public final class Homeward implements AutoCloseable {
     return GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).setKind(key.kind());
   }
 
-  /** Adds to a funded account, and opens it if need be. It needs the role cashier, and a request id. A rejection is no exception. */
+  /** Adds to a funded account, and opens it if need be. It needs the role cashier and a request id, and may be rejected. */
   public EntryReceipt deposit(DepositRequest request) throws InDoubtException, HomewardException {
     return awaitWrite(depositAsync(request));
   }
