@@ -32,6 +32,8 @@ On 32 cores we ran `drill big-day --duration 30s --seed 5` three times each, alt
 
 So on a quiet machine the tail did not change beyond its spread, and a burst with no fault was as bad as any. An outage of 2.5 s leaves little to catch up.
 
+How far a replica may lag was also 256 entries, which are 130 ms at a million bets a second. It is now half a second of the log, if that is more. That is reasoned, and was not timed.
+
 ## Going round a region that catches up
 In those runs, 70 to 90% of the slow bets in the first second of a return or a rebuild had entered at the returning region. Its nodes relay each one, which costs the owner's loop a call and an answer.
 With the witness standing in that takes about 110 ms, so many are hedged as well. The SDK already sent local reads past such a region, and now sends bets past it too. The lean load's streams do the same.
@@ -58,5 +60,4 @@ They no longer count. After a cut of 9 s, p99.9 went from 2.46 to 1.68 s, in one
 | One window for each peer, in place of the throttle, the ration and the rebuild's window | Not built. The throttle also sizes batches and decides when an owner refuses bets, and dozens of marginal cells of [the matrix](matrix.md) rest on that |
 
 ## What should make us decide again
-- One market at a million bets a second. `BehindEntries` is then 130 ms of its log, so a pause of that length makes a replica count as behind. It should go by time.
 - The second election. A witness steps down for a replica that has its log but is still applying it. A hand-over would save about 0.15 s.

@@ -66,7 +66,7 @@ const (
 	// MaxBatchBytes is the size at which a batch is sealed early. It is small because looking up
 	// one record reads its whole batch.
 	MaxBatchBytes = 32 << 10
-	// BehindEntries is how far a replica may lag and still count as up to date.
+	// BehindEntries is how far a replica may lag and still count as up to date, in any shard. See release.slack.
 	BehindEntries = 256
 	// lagEntries is more than a replica lacks that has been keeping up.
 	lagEntries = BehindEntries / 4

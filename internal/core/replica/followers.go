@@ -117,7 +117,7 @@ func (f *followers) match(node topology.NodeID) uint64 { return f.of(node).match
 func (f *followers) healthy(node topology.NodeID) bool {
 	p := f.of(node)
 	return p == f.own || f.group.answering(p.peer) && p.standing.Trust == lease.Vouched &&
-		!p.standing.Stalled && !p.standing.Behind && p.match+BehindEntries >= f.log.last
+		!p.standing.Stalled && !p.standing.Behind && p.match+f.release.slack() >= f.log.last
 }
 
 // prompt reports whether a bet can also afford to wait for it.
@@ -199,9 +199,9 @@ func (f *followers) sendAppend(p *progress, a *message.Append) {
 	// Catch-up has a connection of its own, and each change of connection may reorder
 	// messages. So there is hysteresis: a replica must be closer to leave that connection
 	// than it was when it joined it.
-	if a.Prev.Index+uint64(len(a.Entries))+BehindEntries < f.log.last {
+	if a.Prev.Index+uint64(len(a.Entries))+f.release.slack() < f.log.last {
 		p.bulk = true
-	} else if p.match+BehindEntries/2 >= f.log.last {
+	} else if p.match+f.release.slack()/2 >= f.log.last {
 		p.bulk = false
 	}
 	// Send the commit index that Raft chose for these entries. A follower must never hold two

@@ -24,6 +24,7 @@ type release struct {
 	stuckFor time.Duration // How long it has waited to take that entry.
 
 	stretch lastStretch
+	rate    entryRate
 
 	unstored uint64 // See Upkeep.SetUnstored.
 	evicted  uint64 // See Upkeep.SetEvicted.
@@ -91,6 +92,7 @@ func (r *release) watchLedger(now lease.Instant) {
 		r.awaited = stamp{next, now}
 	}
 	r.stuckFor = now.Since(r.awaited.at)
+	r.rate.note(r.applied(), r.ledger != nil && !r.behind(), now)
 }
 
 // stuck reports whether the ledger has stopped, because its index takes no more or the log cannot be read. One
@@ -99,7 +101,7 @@ func (r *release) stuck() bool { return r.stuckFor > StuckAfter }
 
 // farBehind reports whether the ledger is too far back to give timely answers, or is stuck.
 func (r *release) farBehind() bool {
-	return r.stuck() || r.ledger != nil && r.applied()+BehindEntries < r.released
+	return r.stuck() || r.ledger != nil && r.applied()+r.slack() < r.released
 }
 
 // behind reports whether calls, and the owner's commits, had better do without this replica.

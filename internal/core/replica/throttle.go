@@ -180,7 +180,7 @@ func (f *followers) beginsCatchUp(p *progress, a *message.Append) bool {
 	if node := f.group.node(p.node); p.node.Site() == f.cfg.Self.Site() && node.Via == 0 && syncsSlowly(node) {
 		return false
 	}
-	return p.node.Site().IsRegion() && a.Prev.Index+lagEntries < f.log.last && !p.throttle.passed
+	return p.node.Site().IsRegion() && a.Prev.Index+f.release.lag() < f.log.last && !p.throttle.passed
 }
 
 // overdueOnBulk reports whether an append has queued on the channel that the view does not watch.

@@ -49,6 +49,9 @@ type Extent struct {
 // Extent returns that of the replica's log.
 func (v View) Extent() Extent { return Extent{v.log.last, v.release.released, v.release.applicable()} }
 
+// Slack returns how many entries a replica may lack, and still count as up to date.
+func (v View) Slack() uint64 { return v.release.slack() }
+
 // AppliedEpoch returns the epoch of the last entry in the ledger.
 func (v View) AppliedEpoch() topology.Epoch { return v.log.point(v.release.applied()).Epoch }
 
@@ -108,7 +111,7 @@ func (v View) ForwardTo() topology.NodeID {
 		return 0
 	}
 	heldUp := v.group.node(v.cfg.Self).Delayed() || v.group.node(v.following.owner).Narrow()
-	if heldUp && v.log.last+lagEntries < v.release.released { // Its calls would expire before their records came.
+	if heldUp && v.log.last+v.release.lag() < v.release.released { // Its calls would expire before their records came.
 		return 0
 	}
 	return v.following.owner

@@ -186,7 +186,7 @@ func (sv *Service) onForward(from topology.NodeID, m *message.Forward) {
 	if sv.draft == nil || sv.tenure.Stage().HandingOver {
 		return // The sender will try the next owner.
 	}
-	if m.Applied+2*replica.BehindEntries < sv.replica.Extent().Released {
+	if m.Applied+2*sv.replica.Slack() < sv.replica.Extent().Released {
 		// A replica forwards nothing while it is even half as far behind. So these requests were delayed
 		// by a network cut, and most have since been retried elsewhere and decided. Looking each one up
 		// would delay new bets. The sender forwards again any that are still unanswered.
