@@ -38,7 +38,7 @@ func (m *market) takeBack(rec *stored) {
 		m.escrow = rec.plainEscrow
 	}
 	*m.escrowFor(rec.Account), m.paidOut = rec.escrow, rec.paidOut
-	m.drawn, m.reversed = true, true
+	m.drawn, m.unstated, m.reversed = true, false, true
 }
 
 // AwaitsCredit reports whether a reversal names a payout that may have yet to reach its account. It must not be

@@ -23,6 +23,9 @@ const (
 	doubtfulBit
 	reversedBit
 
+	// unstatedBit is for a market with no status, in which build f1015449 ignores blanketBit. So it can still read such a row.
+	unstatedBit = blanketBit
+
 	statusMask = blanketBit - 1
 	knownBits  = reversedBit<<1 - 1
 )
@@ -35,6 +38,9 @@ func appendMarket(b []byte, m *market) []byte {
 	}
 	if m.doubtful {
 		status |= doubtfulBit
+	}
+	if m.unstated {
+		status |= unstatedBit
 	}
 	if m.reversed {
 		status |= reversedBit
@@ -65,6 +71,9 @@ func readMarket(r *wire.Reader) (m market) {
 	m.status = schema.Status(status & statusMask)
 	m.blanket, m.voided, m.doubtful = status&blanketBit != 0, status&voidedBit != 0, status&doubtfulBit != 0
 	m.reversed = status&reversedBit != 0
+	if m.status == 0 {
+		m.blanket, m.unstated = false, status&unstatedBit != 0
+	}
 	m.version, m.escrow = r.Uint(), schema.ReadAmount(r)
 	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), schema.Micros(r.Uint()), r.Uint()
 	if status&raisedBit != 0 {

@@ -65,12 +65,14 @@ func (m *market) decidePayout(req *schema.Request, rec *stored) {
 	}
 }
 
-// draw takes in an accepted release, payout or reversal.
+// draw takes in an accepted release, payout or reversal. A funded account's release or payout reaches
+// a market that has left memory only if it is rebuilt, since it must overdraw an escrow of zero.
 func (m *market) draw(rec *stored) {
 	if rec.Tagged == schema.KindReversal {
 		m.takeBack(rec)
 		return
 	}
+	m.unstated = schema.Funded(rec.Account) && !m.knowsEscrow()
 	*m.escrowFor(rec.Account), m.drawn = rec.escrow, true
 	m.paidOut, m.voided = max(m.paidOut, rec.paidOut), m.voided || rec.WholeMarket
 }

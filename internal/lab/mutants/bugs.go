@@ -21,6 +21,8 @@ func loss(name string) tests {
 // caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
 // tell from a fault's.
 var caughtBy = map[string]tests{
+	"Take a funded payout's word for the plain escrow": {"core/ledger", "RebuiltDraw"},
+
 	"Copy a rotten volume to a store":                      {"storage/archive", "TestARottenVolume"},
 	"Count a copy that has not been read back":             {"storage/archive", "TestNoReceiptRests"},
 	"Count the lease from the reply":                       {"core/replica", "TestALeaseRunsFrom"},
@@ -354,8 +356,13 @@ var plainBugs = []bug{
 	},
 	{
 		"Forget a payout from a market that had left memory", "core/ledger/market.go",
-		"if !m.drawn {",
+		"if !m.statesEscrow() {",
 		"if true {",
+	},
+	{
+		"Take a funded payout's word for the plain escrow", "core/ledger/market.go",
+		"return m.drawn && !m.unstated",
+		"return m.drawn",
 	},
 	{
 		"Pay out during a halt", "core/ledger/settle.go",
