@@ -313,7 +313,9 @@ func (t *tenure) handOverLog() *parting {
 	passedLogOn := !patient && !t.release.hasLedger() && t.followers.best(hasLog) != nil && !t.awaitsWillingHeir(hasLog)
 	switch {
 	case passedLogOn && (t.group.members.Majority(t.group.vouched) || t.betterElectAgain()):
-		return unfit("a full replica now has its log")
+		// One that has waited in vain for a willing heir would only do so again, if it won before the slow one had stood.
+		waitedInVain := t.now.Mono.Since(t.since) >= leaveToOthersFor
+		return &parting{why: "a full replica now has its log", unfit: true, dispensable: waitedInVain}
 	case passedLogOn && t.strandedInSwap():
 		return unfit("most of a swap's voters lack entries that it has trimmed")
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/message"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
@@ -18,6 +19,10 @@ func (r *Replica) onReport(p *peer, epoch topology.Epoch, m *message.Report) {
 	}
 	if lostOwner := r.following.waive(p, epoch, m); lostOwner && m.Heir == 0 && p.node.Site() == r.cfg.Self.Site() {
 		r.election.setbacks.Warn(r.now.Mono) // An owner in this site lost the shard, perhaps to a bad link that we share.
+		if r.group.node(r.cfg.Self).Slow == peers.SlowLinks {
+			// It does share it, and has the tail that could not cross. If it won, no bet would be answered until all of that had.
+			r.election.keepQuiet(r.now.Mono.Add(leaveToOthersFor))
+		}
 	}
 	r.learnMembers(p, epoch, m.Settled)
 	for _, committed := range [...]shardlog.Point{m.Settled, m.Floor, m.Committed} {
