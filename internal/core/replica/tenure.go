@@ -256,7 +256,7 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 	}
 	waited := t.now.Awake.Since(t.copiedAt)
 	// If its own figures explain the wait, it is for stepAside to judge whether others would do better.
-	if waited > peers.SilentAfter && (t.group.node(t.cfg.Self).Delayed() || !t.cfg.Peers.CouldDoWithout(t.group.members.Majority)) {
+	if waited > peers.SilentAfter && (t.group.node(t.cfg.Self).Delayed() || !t.replaceableAtOnce()) {
 		t.neededAt = t.now.Awake
 	}
 	switch {
@@ -274,6 +274,11 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 		return &parting{why: noProgress, unfit: true, timedOut: true, dispensable: true}
 	}
 	return nil
+}
+
+// replaceableAtOnce reports whether a majority without the owner is sound, and has no long catch-up to make first.
+func (t *tenure) replaceableAtOnce() bool {
+	return t.cfg.Peers.CouldDoWithout(t.group.members.Majority) && t.followers.othersHaveLog()
 }
 
 // passingLogOn reports whether a leader with no room still has to lead. It is done once a majority has its log, and
