@@ -1,7 +1,7 @@
 # Some pairs of faults stop a shard for over 10 s
 
 **Open.** When two faults leave only a majority that needs a starved node or a thin link, a shard can take no bets for over 10 s. If a replica must catch up through a thin link, that can be minutes.
-The waits for a backlog are arithmetic, and now [a requirement](a-backlog-needs-its-bandwidth.md). The `stall` and `moves` cells, the starved owner and the wrong clocks are not, and stay open.
+The waits for a backlog are arithmetic, and now [a requirement](a-backlog-needs-its-bandwidth.md). The `stall` and `moves` cells and the wrong clocks are not, and stay open.
 
 ## How it showed
 In [the matrix](../matrix.md), where 76 of 5,622 cells missed a limit at `73b537c`. [.ci/known-misses](../../.ci/known-misses) names those that still do, about 30.
@@ -73,10 +73,12 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 
 The rest takes a full replica that may skip entries, and a transport that can withdraw frames. Where the laggard has the only ledger left, nothing could meet the 10 s.
 
-`2+2+1/starved@north/starved@south-1` stalls for 10 to 19 s in 8 seeds of 96, though not in the one that CI plays. [Two causes are mended](a-crowd-reaches-a-starved-voter.md). In the seeds that remain and that we traced, the waiting bets
-are forwarded to the starved owner in the first second, before its path is known to be narrow. We tried rounds from the first overdue frame, which left 7 seeds, and rounds for every starved peer, which left 4.
-We kept neither. The second would hold back bets for a node that is only a little short of CPU, which takes just one fault.
-So would counting every path to a starved node as narrow. That left none of nine seeds, and has not been tried on real processes.
+`2+2+1/starved@north/starved@south-1` stalled for 10 to 19 s in 8 seeds of 96, even with [two causes mended](a-crowd-reaches-a-starved-voter.md). The waiting bets were forwarded to the starved owner in the first second,
+before its path was known to be narrow. Rounds from the first overdue frame left 7 seeds, and rounds for every starved peer 4, and we kept neither. Since a starved owner [hands over after one stall](../changes-of-owner.md#a-starved-owner), none of 96 has missed.
+
+Three more causes showed in the cells with a one-way cut and a thin uplink, and are mended. A neighbour inherited the tail that could not cross the thin link. A witness won again before a slow replica had stood.
+And an owner gave up for want of progress, although its replacement was far behind. `2+2+1/one-way-cut@north:south/uplink-thin@witness-1` then missed in none of 8 timings, and in 2 before.
+The two cells of `1+1+1/uplink-thin@north-1` with a cut between South and the witness missed in 1 of 10, and in 3 before.
 
 `2+2+1/starved@north/dead@south` takes no bet for over two minutes in about one seed of five. In the one that we traced, the new owner made 730 entries of the waiting bets at once, and its starved
 neighbour, which every majority needs, acknowledged none. [Its test had passed by its seed alone](../simulation.md#tests-that-passed-by-their-dice).
@@ -105,8 +107,8 @@ An operator ends the stall by mending either fault. `status` names the replica t
 
 ## Test
 CI plays the matrix, and fails for a miss that is not listed and for a listed one that has gone. A small machine plays only a sample of the pairs,
-so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So are `TestARestartBesideAThinWitnessMovesAShardOnlyTwice`,
-`TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`, and `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard`, which plays seeds until one misses.
+so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So are `TestARestartBesideAThinWitnessMovesAShardOnlyTwice` and
+`TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`.
 `TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead` and `TestManyShardsTakeBetsOverAVeryThinLink` are expected to fail too.
 `TestAStallEndsWhileItsFaultLasts`, `TestAStallOfAStarvedRegionEndsInSomeSeeds`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 

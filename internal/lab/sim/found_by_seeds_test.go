@@ -152,7 +152,7 @@ func TestTheWitnessDoesNotStandInForAnOwnersOwnDelay(t *testing.T) {
 
 // electWithNoTimeForTheGrant begins a story in which a node is short of cores as it wins, and reports whether that has held its grant back.
 func (s *story) electWithNoTimeForTheGrant(name string) bool {
-	s.play("cluster 1+1+1 \n delay north from south by 35ms \n run 3s \n fill north-1 \n until " + name + " stood")
+	s.play("cluster 1+1+1 \n delay north from south by 35ms \n run 3s \n fill north-1 \n until north-1 handed over")
 	n := s.nodes(name)[0]
 	s.wait(func() bool { return slices.ContainsFunc(n.process.arrived, hasAVote) })
 	n.busyFor = 60 * ms

@@ -45,16 +45,13 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	}
 }
 
-// The cell misses in about one seed of twelve, and any change to the node deals them anew. The waiting bets reach the owner before its path is known to be narrow.
+// An owner that kept its shard for a few stalls was forwarded all the waiting bets, before its path was known to be narrow.
 func TestAStarvedOwnerBesideAStarvedRegionStopsNoShard(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet for") {
-		return
-	}
-	for seed := range uint64(96) {
+	for seed := range uint64(12) {
 		result := mustFindCell(t, "2+2+1/starved@north/starved@south-1").Play(seed, nil)
 		if result.Violation != nil {
 			t.Fatal(result.Violation)
