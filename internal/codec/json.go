@@ -25,6 +25,8 @@ func AppendJSON(b []byte, message proto.Message) ([]byte, error) {
 		w.receipt(m.Record, m.DurableIn)
 	case *pb.Record:
 		w.bareRecord(m)
+	case *pb.Entry:
+		w.entry(m)
 	default:
 		w.gaveUp = true
 	}

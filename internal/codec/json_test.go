@@ -19,7 +19,7 @@ const (
 )
 
 func messages() []proto.Message {
-	return []proto.Message{new(pb.PlaceBetRequest), new(pb.PlaceBetResponse), new(pb.Receipt)}
+	return []proto.Message{new(pb.PlaceBetRequest), new(pb.PlaceBetResponse), new(pb.Receipt), new(pb.Entry)}
 }
 
 func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
@@ -32,10 +32,29 @@ func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
 
 // The shortcut would drop a field that it has not heard of.
 func TestTheWriterKnowsEveryField(t *testing.T) {
-	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Receipt): 2, new(pb.Record): 29, new(pb.Bet): 4} {
+	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Receipt): 2, new(pb.Record): 29, new(pb.Bet): 4, new(pb.Entry): 30} {
 		if fields := m.ProtoReflect().Descriptor().Fields().Len(); fields != known {
 			t.Errorf("%s has %d fields, and the writer knows %d: teach it the rest", proto.MessageName(m), fields, known)
 		}
+	}
+}
+
+func TestEachFieldOfAnEntryIsWrittenAsProtojsonWritesIt(t *testing.T) {
+	const moved = `{"account":"north.ana","position":"2","epoch":"3","requestId":"r","kind":1,"amount":"4","outcome":1,"reason":1,"market":"north.m","balance":"5",` +
+		`"decidedAt":"2027-01-15T08:00:00.000250Z","bet":{"stake":"6"},"askedBy":"a","recordKind":1,"betRequestId":"b","cause":1,"ref":"f","marketVersion":"7",` +
+		`"notAfter":"2027-01-15T08:00:00Z","debt":"8","payoutRequestId":"p"`
+	for _, rest := range []string{
+		``, `,"status":1`, `,"version":"1"`, `,"accountVersion":"1"`, `,"rebuilt":true`, `,"beginsStop":true`, `,"endsStop":"1"`,
+		`,"limit":{}`, `,"until":"2027-01-15T08:00:00Z"`, `,"resent":true`,
+	} {
+		entry, w := new(pb.Entry), writer{}
+		if err := protojson.Unmarshal([]byte(moved+rest+"}"), entry); err != nil {
+			t.Fatal(err)
+		}
+		if w.entry(entry); w.gaveUp != (rest != "") {
+			t.Errorf("with %q, gave up: %v", rest, w.gaveUp)
+		}
+		wantSameJSON(t, entry)
 	}
 }
 
