@@ -128,7 +128,7 @@ func (c *calls) readsNeedRound() bool {
 // confirmReads goes on with the owner reads that have waited for enough, and reports whether it left any.
 func (c *calls) confirmReads() (more bool) {
 	lease, _ := c.host.leadership()
-	c.countBooks()
+	countBooks(c)
 	for n := 0; c.ownerReads.Len() > 0; n++ {
 		switch read := c.ownerReads.At(0); {
 		case c.now.Since(read.since) > MaxWait:
@@ -151,7 +151,7 @@ func (c *calls) confirmReads() (more bool) {
 
 // countBooks works for a read that will be sent again. It takes one step in a turn, and asks for
 // no more, or the node would give it all the time that it allows a replica which is behind.
-func (c *calls) countBooks() {
+func countBooks(c *calls) {
 	if c.ledger != nil && c.countedAt != c.now {
 		c.countedAt = c.now
 		c.ledger.Funds.CountBooks()

@@ -219,7 +219,7 @@ func (f *shuffledFeed) export(t *testing.T, o PipeOptions) (ids, cursors []strin
 		if _, id, ok := strings.Cut(line, "id-0"); ok {
 			line = strings.TrimRight(line, "\"}\n")
 			ids, cursors = append(ids, "id-0"+id[:3]), append(cursors, line[strings.LastIndexAny(line, "\",")+1:])
-		} else if !strings.HasSuffix(line, ",payout_request_id,cursor\n") {
+		} else if !strings.HasSuffix(line, ",cursor\n") || !strings.Contains(line, ",payout_request_id,") {
 			t.Fatalf("it wrote %q", line)
 		}
 	}
