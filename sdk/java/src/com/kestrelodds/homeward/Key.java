@@ -53,7 +53,7 @@ public final class Key implements Serializable {
       return entry.getMarket().isEmpty() ? RecordKind.RECORD_KIND_ENTRY : entry.getRecordKind();
     }
     FieldDescriptor field = message.getDescriptorForType().findFieldByName("kind");
-    if (field != null && message.getField(field) instanceof EnumValueDescriptor) {
+    if (field != null && field.getType() == FieldDescriptor.Type.ENUM && field.getEnumType() == RecordKind.getDescriptor()) {
       return RecordKind.valueOf((EnumValueDescriptor) message.getField(field));
     }
     return Kinds.OF_REQUESTS.getOrDefault(message.getDescriptorForType().getName(), RecordKind.RECORD_KIND_BET);
