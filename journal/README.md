@@ -25,6 +25,8 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Funds](funds.md): a bet is debited first, and stamps let an account know that a key is new.
 - [A forgotten prefix](a-forgotten-prefix.md): the first deposit ends plain bets.
 - [Limits](limits.md): counted in the account's log, by the calendar, and by a clock that a majority agrees with.
+- [Bulk money](bulk-money.md): payouts go behind bets, a few in each turn.
+- [Funded slabs](funded-slabs.md): where a funded bet's CPU goes, and why bytes saved so little.
 - [The speed of funds](the-speed-of-funds.md): which bets take one round trip, and what else was tried.
 - [Reconciling](reconciling.md): after a loss, shards compare sums of their transfers, and rebuild the missing halves by themselves.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.
@@ -32,6 +34,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Two broken promises](two-broken-promises.md): a lease across a swap, and a witness that was given up.
 - [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
 - [Rebuilds](rebuilds.md): an empty replica votes as a witness would, while it copies its history as files.
+- [Readings that come free](free-readings.md): which bets with a deadline pay no round trip for it.
 - [Deadlines at one round trip](deadlines-at-one-trip.md): replaced. The sender's clock waived the check of the owner's.
 - [A market's time](decided-at.md) never runs backwards, and one wild clock harms little.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.

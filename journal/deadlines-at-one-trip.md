@@ -1,6 +1,6 @@
 # Deadlines at one round trip
 
-**Replaced.** A sender can be [frozen with its owner](bugs/a-frozen-sender-vouches-for-a-frozen-owner.md), so the waiver below let a late bet in. Every bet with a deadline waits for new readings again.
+**Replaced.** A sender can be [frozen with its owner](bugs/a-frozen-sender-vouches-for-a-frozen-owner.md), so the waiver below let a late bet in. Every bet with a deadline needs new readings again, and [many get them free](free-readings.md).
 
 ## The problem
 A frozen machine wakes with a slow clock, and with readings of its peers' clocks that still agree. So a bet with a `notAfter` [waited for new readings](bugs/frozen-owner-judges-deadlines.md).

@@ -94,7 +94,7 @@ The calmest pair is the third, where the waits are alike and the new build used 
 | The largest node, MB | 1,119; 1,102; 1,077 | 994; 1,012; 1,021 |
 
 **Funded bets gain no CPU and no time,** and the median is 0.3 to 3.3 ms worse in each pair. The goals for the funded peak are 60 µs and 600 MB.
-The third run of `f1b6246f` was slow to recover on a calm host, and a bet waited 2.9 s. We have not found why.
+The third run of `f1b6246f` was slow to recover on a calm host, and a bet waited 2.9 s. [A shed bet](bugs/a-shed-bet-waits-out-its-relay.md) is the likely cause.
 
 ## Again, at `bd4696af`
 

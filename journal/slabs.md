@@ -44,7 +44,7 @@ The inbox sorts calls into slabs, and not the gateway. So single calls from many
 
 ## What is left
 - The goals are 1,000,000 and 600,000 a second. Credits ramp up slowly and bunch near their limit, and we have not separated their share of the gap from the loop's.
-- A call that is relayed from another node, an errand, and a funded bet that waits for its debit are still held decoded.
+- Relayed calls and the bets that wait for a debit are [now bytes too](funded-slabs.md).
 - An owner applies the records that it has just decided by decoding them, and hashes entries on the loop.
 - [Single calls and old keys](single-calls-and-old-keys.md) are still far above their goals.
 

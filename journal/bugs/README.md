@@ -221,6 +221,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [With a region dead, a bet that was shed waited out its relay](a-shed-bet-waits-out-its-relay.md)
 - [A rebuild crawled beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
 - [A voter that had been vouched for was taken for a replaced machine](a-voter-that-went-back-needs-an-operator.md)
 - [A region that relays for the witness catches up by one append a second](a-relay-catches-up-one-append-a-second.md)

@@ -24,7 +24,7 @@ func (c *calls) dispatch() {
 		c.parked.resume(c)
 		c.decideWaiting()
 	} else if owner := c.replica.ForwardTo(); owner != 0 && !c.awaitsBeat() {
-		c.forwardWaiting(owner)
+		c.forwarder.sendWaiting(c, owner)
 	}
 }
 
@@ -56,18 +56,18 @@ func (c *calls) decideWaiting() {
 	}
 }
 
-func (c *calls) forwardWaiting(owner topology.NodeID) {
-	for w := c.waiting.next(); w != nil; w = c.waiting.next() {
-		c.forwarder.add(c, owner, w.Ref)
-	}
-	c.forwarder.send(c, owner)
-}
-
 // forwarder fills the next Forward. It is empty between turns.
 type forwarder struct {
 	slabs call.Sorter
 	count int
 	timed bool // Some bet has a notAfter.
+}
+
+func (f *forwarder) sendWaiting(c *calls, owner topology.NodeID) {
+	for w := c.waiting.next(); w != nil; w = c.waiting.next() {
+		f.add(c, owner, w.Ref)
+	}
+	f.send(c, owner)
 }
 
 func (f *forwarder) add(c *calls, owner topology.NodeID, ref call.Ref) {
