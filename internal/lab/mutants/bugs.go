@@ -21,7 +21,9 @@ func loss(name string) tests {
 // caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
 // tell from a fault's.
 var caughtBy = map[string]tests{
-	"Take a funded payout's word for the plain escrow": {"core/ledger", "RebuiltDraw"},
+	"Take a funded payout's word for the plain escrow":       {"core/ledger", "RebuiltDraw"},
+	"Take a forward's reading of the clock for a majority's": {"lab/sim", "TestTwoFrozenVoters"},
+	"Count a forward's reading of the clock, whatever it is": {"lab/sim", "TestTwoFrozenVoters"},
 
 	"Copy a rotten volume to a store":                      {"storage/archive", "TestARottenVolume"},
 	"Count a copy that has not been read back":             {"storage/archive", "TestNoReceiptRests"},
