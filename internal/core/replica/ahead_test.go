@@ -70,3 +70,12 @@ func TestOnlyAMajoritysReadingsSinceTheBidVouchForTheBetsThatWaited(t *testing.T
 	r.want("by a minority's", read(bidAt.Awake, south2), false)
 	r.want("by a majority's", read(bidAt.Awake, witness), true)
 }
+
+func TestAReplicaThatHasBeenAskedVotesAndDoesNotStand(t *testing.T) {
+	r := newSouthRig(t)
+	r.pass(r.cfg.Lease - 1)
+	r.hearIn(2, south2, &message.VoteRequest{End: r.log.end(), Length: r.cfg.Lease})
+	r.seekUntil(0)
+	r.sync()
+	r.want("its vote", r.raft.votedFor, south2)
+}

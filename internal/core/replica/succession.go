@@ -83,6 +83,7 @@ func (r *Replica) tickElection() {
 	if seeking {
 		r.bidAhead()
 	}
+	r.considerBid() // A rival that has asked first may have won already, and to stand now would depose it.
 	if !seeking || !r.election.free(now, r.following.promise) {
 		return
 	}

@@ -18,7 +18,7 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	}
 	for cause, name := range map[string]string{
 		"a laggard is needed":    "1+1+1/starved@north-1/dead@witness-1",
-		"the only relay is thin": "1+1+1/uplink-thin@north-1/cut@south:witness",
+		"the only relay is thin": "1+1+1/uplink-thin@north-1/one-way-cut@south:witness",
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
