@@ -33,10 +33,12 @@ func (r *Report) misses() (misses []miss) {
 		text := fmt.Sprintf("10 s: recovery from a fault took %.1f s", *r.Recovery)
 		misses = append(misses, miss{text, false})
 	}
-	// A tail with a limit of its own is for a fault that must take longer. The bets in flight when it strikes count as steady.
-	ownLimit := r.tail != nil && r.tail.limit != 0
-	if r.SteadyP999 != nil && *r.SteadyP999 > milliseconds(steadyLimit) && !ownLimit {
-		text := fmt.Sprintf("400 ms: p99.9 of the steady bets was %.0f ms", *r.SteadyP999)
+	steady := r.SteadyP999
+	if r.tail != nil && r.tail.limit != 0 { // Its fault must take longer, so the bets in flight when that strikes are left out.
+		steady = r.Worst10sP999
+	}
+	if steady != nil && *steady > milliseconds(steadyLimit) {
+		text := fmt.Sprintf("400 ms: p99.9 of the steady bets was %.0f ms", *steady)
 		misses = append(misses, miss{text, r.Strict})
 	}
 	if r.BystanderP99 != nil && *r.BystanderP99 >= milliseconds(bystanderLimit) {

@@ -38,6 +38,8 @@ func bulkWrites() map[string]func(id string) schema.Request {
 		"cancels":         keyed("north.derby", "ana", schema.Request{Op: schema.Cancel, BetRequestID: "b"}),
 		"releases":        keyed("north.derby", "ana", schema.Request{Op: schema.Release, BetRequestID: "b", ReleaseTerms: schema.ReleaseTerms{ReleaseCause: schema.Void}}),
 		"payouts":         keyed("north.derby", "ana", schema.Request{Op: schema.PayOut, Amount: 1}),
+		"reversals":       keyed("north.derby", "ana", schema.Request{Op: schema.ReversePayout, BetRequestID: "p"}),
+		"limits":          keyed("", "north.", schema.Request{Op: schema.SetAccountLimit, Amount: 1, LimitTerms: schema.LimitTerms{LimitKind: schema.StakeLimit, LimitPeriod: schema.Daily}}),
 		"deposits":        keyed("", "north.", schema.Request{Op: schema.Deposit, Amount: 1}),
 		"withdrawals":     keyed("", "north.", schema.Request{Op: schema.Withdraw, Amount: 1}),
 		"self-exclusions": keyed("", "north.", schema.Request{Op: schema.SetAccountStatus, Status: schema.Excluded}),
