@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +18,9 @@ type View struct {
 	copies    copyTimer
 	settle    time.Duration
 	badUplink symptom
-	emptied   topology.Site // A region that an operator wants to own nothing.
-	all       []*Peer       // In order of id. It only grows: a removed node just goes silent.
+	emptied   topology.Site     // A region that an operator wants to own nothing.
+	all       []*Peer           // In order of id. It only grows: a removed node just goes silent.
+	ids       []topology.NodeID // Theirs. A turn looks up hundreds, and these fit in a cache line.
 
 	now      Time
 	bootedAt lease.Instant
@@ -180,14 +180,12 @@ func (v *View) Peer(id topology.NodeID) *Peer {
 		p.path.rests = map[topology.NodeID]*lease.BackOff{}
 		p.overloaded.Schedule = relayRests
 		p.path.doubt.Schedule = linkDoubts
-		v.all = slices.Insert(v.all, i, p)
+		v.all, v.ids = slices.Insert(v.all, i, p), slices.Insert(v.ids, i, id)
 	}
 	return v.all[i]
 }
 
-func (v *View) find(id topology.NodeID) (int, bool) {
-	return slices.BinarySearchFunc(v.all, id, func(p *Peer, id topology.NodeID) int { return cmp.Compare(p.ID, id) })
-}
+func (v *View) find(id topology.NodeID) (int, bool) { return slices.BinarySearch(v.ids, id) }
 
 // Confirmed returns a time, by this node's Time.Awake, after which the peer sent its latest heartbeat.
 func (p *Peer) Confirmed() lease.Instant { return p.confirmed }
