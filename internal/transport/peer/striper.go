@@ -23,6 +23,8 @@ const (
 	stripeFor = time.Minute
 	// checkLossEvery limits the system calls that a stream makes while it sees no loss.
 	checkLossEvery = 10 * time.Millisecond
+	// checkNearEvery takes its place on a path that is too short to stripe. That need only notice if it has become longer.
+	checkNearEvery = time.Second
 	// checkRoomEvery is how often to look again while every subflow's window is full.
 	checkRoomEvery = 2 * time.Millisecond
 	// ackSlack allows for the time that an acknowledgement takes to be sent and noticed.
@@ -52,6 +54,13 @@ func (f *subflow) room() int {
 		return 0
 	}
 	return f.Room * (f.PacketSize - packetOverhead)
+}
+
+func (f *subflow) checkEvery() time.Duration {
+	if measured := f.MinRTT > 0; measured && f.MinRTT < minStripedRTT {
+		return checkNearEvery
+	}
+	return checkLossEvery
 }
 
 // resendAfter is how long a chunk may go unacknowledged.
@@ -92,7 +101,7 @@ func (s *striper) addSubflow(c subflowConn) {
 func (s *striper) write(data []byte, now time.Time) error {
 	offset := s.offset
 	s.offset += uint64(len(data))
-	if !s.striping(now) && now.Sub(s.measuredAt) >= checkLossEvery {
+	if !s.striping(now) && now.Sub(s.measuredAt) >= s.subflows[0].checkEvery() {
 		s.measure(s.subflows[:1], now)
 	}
 	if s.striping(now) || s.backlogged() {

@@ -48,6 +48,7 @@ type modelConn struct {
 	flying              []flight
 	written, acked      uint64
 	sent, retransmitted uint32
+	measured            int
 }
 
 type flight struct {
@@ -71,7 +72,8 @@ func (c *modelConn) sendChunk(offset uint64, data []byte) (uint64, error) {
 }
 
 func (c *modelConn) stats() socket.Stats {
-	s := socket.Stats{Acked: c.acked, Sent: c.sent, Retransmitted: c.retransmitted, Room: c.path.window, PacketSize: packetSize, RTT: c.path.rtt, MinRTT: pathRTT}
+	c.measured++
+	s := socket.Stats{Acked: c.acked, Sent: c.sent, Retransmitted: c.retransmitted, Room: c.path.window, PacketSize: packetSize, RTT: c.path.rtt, MinRTT: min(c.path.rtt, pathRTT)}
 	for _, f := range c.flying {
 		s.Room = max(s.Room-f.packets, 0)
 	}
@@ -122,6 +124,18 @@ func TestALosslessPathUsesOneSubflow(t *testing.T) {
 	p.carry(9000, 3*time.Millisecond, 2*time.Second)
 	if len(p.subflows) != 1 || p.carried != int(p.offset) {
 		t.Errorf("%d subflows carried %d bytes for %d", len(p.subflows), p.carried, p.offset)
+	}
+}
+
+func TestAPathWithinASiteIsSeldomMeasuredUntilItGrowsLong(t *testing.T) {
+	p := newPath(t, 10, 0.01)
+	p.rtt = time.Millisecond
+	if p.carry(900, 3*time.Millisecond, 2*time.Second); p.conns[0].measured > 2 || len(p.subflows) != 1 {
+		t.Errorf("it was measured %d times, and has %d subflows", p.conns[0].measured, len(p.subflows))
+	}
+	p.rtt = pathRTT
+	if p.carry(900, 3*time.Millisecond, 2*time.Second); len(p.subflows) == 1 {
+		t.Error("a path that has become long and loses packets is not striped")
 	}
 }
 

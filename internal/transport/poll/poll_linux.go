@@ -44,6 +44,8 @@ type Poller struct {
 	lastKey int32 // Descriptors would not do as keys, since a closed one's number is soon used again.
 
 	// These belong to Wait.
+	boundPoll            func(epoll uintptr) bool // To bind these two methods for each wait would make garbage.
+	boundSetTimer        func(timer uintptr)
 	due, timerAt, wokeAt time.Time
 	failure              error
 	ready                [maxReady]unix.EpollEvent
@@ -61,6 +63,7 @@ type watch struct {
 // New returns one that the caller must close.
 func New() (*Poller, error) {
 	p := &Poller{watches: map[int32]*watch{}}
+	p.boundPoll, p.boundSetTimer = p.poll, p.setTimer
 	err := errors.Join(
 		p.epoll.open(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
 		p.timer.open(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)),
@@ -152,7 +155,7 @@ func ring(bell uintptr) {
 // the sockets, at least once. Bytes end the wait only if their consumer calls Wake.
 func (p *Poller) Wait(due time.Time) error {
 	p.due = due
-	err := p.epoll.Read(p.poll)
+	err := p.epoll.Read(p.boundPoll)
 	p.state.Store(awake)
 	return errors.Join(err, p.failure)
 }
@@ -169,7 +172,7 @@ func (p *Poller) poll(epoll uintptr) (over bool) {
 	}
 	if p.timerAt != p.due {
 		p.timerAt = p.due
-		_ = p.timer.Control(p.setTimer)
+		_ = p.timer.Control(p.boundSetTimer)
 	}
 	return p.failure != nil || !p.state.CompareAndSwap(awake, asleep)
 }
