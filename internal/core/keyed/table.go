@@ -133,6 +133,11 @@ func (t *Table[T]) Prefetch(hashes []uint64) {
 	for _, hash := range hashes {
 		sum += t.cells[t.wrap(hash)].hash
 	}
+	if old := t.old; old != nil {
+		for _, hash := range hashes {
+			sum += old[hash&uint64(len(old)-1)].hash
+		}
+	}
 	t.touched = sum
 }
 
@@ -146,10 +151,17 @@ func (t *Table[T]) Guess(hashes []uint64, items []*T) {
 	}
 	t.Prefetch(hashes)
 	for n, hash := range hashes {
-		i := t.wrap(hash)
-		for t.cells[i].hash != hash && t.cells[i].item != nil {
-			i = t.wrap(i + 1)
+		// Only changes move items, so a table that has stopped growing may have half of them in the old cells for ever.
+		if items[n] = firstUnder(hash, t.cells); items[n] == nil && t.old != nil {
+			items[n] = firstUnder(hash, t.old)
 		}
-		items[n] = t.cells[i].item
+	}
+}
+
+func firstUnder[T any](hash uint64, cells []cell[T]) *T {
+	for i, mask := hash, uint64(len(cells)-1); ; i++ {
+		if c := &cells[i&mask]; c.hash == hash || c.item == nil {
+			return c.item
+		}
 	}
 }

@@ -81,3 +81,22 @@ func TestALargeTableIsResizedAFewCellsAtATime(t *testing.T) {
 		t.Error("every resize was done in one step")
 	}
 }
+
+func TestATableThatStoppedGrowingHalfMovedStillGuessesEveryItem(t *testing.T) {
+	var table Table[uint64]
+	hashes, random := make([]uint64, movedAtOnce+10), rand.New(rand.NewPCG(1, 2))
+	for i := range hashes {
+		hashes[i] = random.Uint64()
+		table.Add(hashes[i], &hashes[i])
+	}
+	if table.old == nil {
+		t.Fatal("every item has moved")
+	}
+	guesses := make([]*uint64, len(hashes))
+	table.Guess(hashes, guesses)
+	for i, guess := range guesses {
+		if guess != &hashes[i] {
+			t.Fatalf("it did not guess item %d", i)
+		}
+	}
+}
