@@ -9,9 +9,6 @@ import (
 
 // book is all that is kept in memory of one market. What every record needs comes
 // first, so that a replica which does not decide need not prefetch the rest.
-//
-// That part is exactly five cache lines, and an owner's seven. Beyond 512 bytes in all,
-// Go would put a header before it, and each part would straddle one more.
 type book struct {
 	name   marketName
 	length uint8 // Of the id.
@@ -22,6 +19,8 @@ type book struct {
 	// doubtful is set if its first record may be a stray, until the index has been asked for earlier ones.
 	doubtful bool
 	used     bool // It has been looked up since it joined the eviction queue.
+	// draft is the number of the draft to which drafted belongs.
+	draft uint32
 
 	applied market
 	// firstLayers backs keys.layers until that outgrows it, which few markets do. It
@@ -29,18 +28,19 @@ type book struct {
 	firstLayers [2]layer
 	keys        keyFilter
 
-	// drafted is the market as the records in flight leave it, if the present
-	// draft is the one with this number.
-	draft   uint64
+	// drafted is the market as the records in flight leave it, if it belongs to the present draft.
 	drafted market
 
-	hash   uint64
 	totals totals
 	// queuedBytes is what it adds to the size of the eviction queue, or zero if it is not in it.
-	queuedBytes int
+	queuedBytes uint32
 	// searches counts those that a complete filter might have saved. See dueRefill.
-	searches uint64
+	searches uint32
 }
+
+// A book of more than 512 bytes would have a header before it, and so straddle more cache lines. The collector would
+// also mark it by itself, and not with its neighbours, and books are most of its work. This fails to compile for one.
+const _ = 512 - unsafe.Sizeof(book{})
 
 // What a bet needs of a book.
 const (
@@ -95,16 +95,17 @@ func (bs *books) find(hash uint64, id string) *book {
 
 // add gives a market that has no book one whose filter is empty.
 func (bs *books) add(hash uint64, id string, m market) *book {
-	b := &book{hash: hash, applied: m, keys: keyFilter{missingKeys: m.position, missingUpTo: m.entry}}
+	b := &book{applied: m, keys: keyFilter{missingKeys: m.position, missingUpTo: m.entry}}
 	b.keys.layers = b.firstLayers[:0]
 	b.length = uint8(copy(b.name[:], id))
 	bs.table.Add(hash, b)
 	return b
 }
 
-// size returns about how much memory the book takes.
+// size returns about how much memory the book takes, with its places in the table and the queue.
 func (b *book) size() int {
-	return int(unsafe.Sizeof(*b)) + cap(b.keys.layers)*int(unsafe.Sizeof(layer{})) + b.keys.size()
+	const places = 24
+	return int(unsafe.Sizeof(*b)) + places + cap(b.keys.layers)*int(unsafe.Sizeof(layer{})) + b.keys.size()
 }
 
 // enqueue makes a book a candidate for eviction. One that is in the queue already is
@@ -118,8 +119,8 @@ func (bs *books) enqueue(b *book) {
 		b.used = false
 	}
 	size := b.size()
-	bs.queuedBytes += size - b.queuedBytes
-	b.queuedBytes = size
+	bs.queuedBytes += size - int(b.queuedBytes)
+	b.queuedBytes = uint32(size)
 }
 
 // enqueueSaved is called once the index has saved the last checkpoint.
@@ -134,7 +135,7 @@ func (bs *books) dequeue() *book {
 	b := bs.queue[0]
 	bs.queue[0] = nil
 	bs.queue = bs.queue[1:]
-	bs.queuedBytes -= b.queuedBytes
+	bs.queuedBytes -= int(b.queuedBytes)
 	b.queuedBytes = 0
 	return b
 }
@@ -158,7 +159,7 @@ func (l *Ledger) evict() {
 		case b.used:
 			bs.enqueue(b)
 		default:
-			bs.table.Remove(b.hash, b)
+			bs.table.Remove(l.hasher.hashBook(b), b)
 			bs.last = nil
 			l.filters.refund(b.keys.size())
 			bs.evictedUpTo = max(bs.evictedUpTo, b.applied.entry)

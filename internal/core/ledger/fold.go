@@ -30,10 +30,8 @@ func FoldStates(write func([]byte) error, salt, after uint64, states []State) er
 
 	w := stateWriter{write: write}
 	w.add(wire.Uint(nil, len(all.markets)+min(len(all.accounts), 1)))
-	var market []byte
-	for _, s := range all.markets {
-		market = appendSaved(market[:0], s.id, &s.market, &s.halts)
-		w.add(market)
+	for _, m := range all.markets {
+		w.add(m.raw)
 	}
 	if len(all.accounts) > 0 {
 		summary := wire.Bytes(nil, all.summary)

@@ -109,7 +109,7 @@ func (l *Ledger) recallBet(after uint64, b *book, t *tally, s standing) (standin
 		s = standingOf(nil, released)
 	} else if key := schema.Key(*t); s.outcome == 0 {
 		var bet schema.Record
-		if _, p, _ := l.findAfter(after, b, &key, l.hasher.tag(b.hash, l.Hash(&key)), &bet); p == Unknown {
+		if _, p, _ := l.findAfter(after, b, &key, l.hasher.tag(l.hasher.hashBook(b), l.Hash(&key)), &bet); p == Unknown {
 			return s, false
 		}
 		s = standingOf(&bet, released)

@@ -29,7 +29,7 @@ func (b *book) dueRefill(req *schema.Request) bool {
 		first = b.keys.missingKeys / keysWorthASearch
 	}
 	b.searches++
-	return (b.searches-1)%(1+b.keys.missingKeys/refillKeysPerSearch) == first
+	return uint64(b.searches-1)%(1+b.keys.missingKeys/refillKeysPerSearch) == first
 }
 
 // loadFilter does not fail the search over a page of the index, which that may not need.

@@ -15,6 +15,19 @@ type savedMarket struct {
 	halts halts // Only with the halts' market.
 }
 
+// listedMarket is a savedMarket that is still encoded. A fold only copies it, and it takes a sixth of the room.
+type listedMarket struct {
+	raw []byte
+	// unneeded is set for the tombstone of a market that no earlier state can list.
+	unneeded bool
+}
+
+// decode is for one that readStates has checked.
+func (m listedMarket) decode() savedMarket {
+	r := wire.NewReader(m.raw)
+	return readSaved(r.String(), &r)
+}
+
 func appendSaved(b []byte, id string, m *market, h *halts) []byte {
 	b = appendMarket(wire.Bytes(b, id), m)
 	if schema.IsHaltsMarket(id) {
@@ -45,7 +58,7 @@ func CheckState(state State) error {
 
 // savedStates is what some consecutive states say together.
 type savedStates struct {
-	markets  []savedMarket
+	markets  []listedMarket
 	summary  []byte          // Of the newest funds.
 	accounts []savedAccounts // One for each state that has funds, oldest first.
 }
@@ -65,22 +78,26 @@ func readStates(after uint64, states []State) (all savedStates, _ error) {
 		r, listed := state.reader(), uint64(0)
 		r.parse(func(r *wire.Reader) { listed = r.UintUpTo(uint64(state.Size)) })
 		if byID == nil { // The oldest is as a rule the largest.
-			byID, all.markets = make(map[string]int, listed), make([]savedMarket, 0, listed)
+			byID, all.markets = make(map[string]int, listed), make([]listedMarket, 0, listed)
 		}
 		var s savedMarket
+		var raw []byte
 		var fundsSize uint64
 		for ; listed > 0 && r.err == nil; listed-- {
 			r.parse(func(r *wire.Reader) {
+				raw = r.Rest()
 				if s.id = r.String(); s.id != "" {
 					s = readSaved(s.id, r)
+					raw = raw[:len(raw)-r.Len()]
 				} else if fundsSize = r.Uint(); listed > 1 || fundsSize == 0 { // The funds come last.
 					r.Fail()
 				}
 			})
+			m := listedMarket{raw, !s.resident() && (after == 0 || s.first > after)}
 			if earlier, ok := byID[s.id]; ok {
-				all.markets[earlier] = s
+				all.markets[earlier] = m
 			} else if s.id != "" {
-				byID[s.id], all.markets = len(all.markets), append(all.markets, s)
+				byID[s.id], all.markets = len(all.markets), append(all.markets, m)
 			}
 		}
 		if fundsSize != uint64(r.left()) {
@@ -93,7 +110,7 @@ func readStates(after uint64, states []State) (all savedStates, _ error) {
 			return savedStates{}, r.err
 		}
 	}
-	all.markets = slices.DeleteFunc(all.markets, func(s savedMarket) bool { return !s.resident() && (after == 0 || s.first > after) })
+	all.markets = slices.DeleteFunc(all.markets, func(m listedMarket) bool { return m.unneeded })
 	return all, nil
 }
 

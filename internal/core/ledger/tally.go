@@ -134,7 +134,7 @@ func (t *tally) inEntries(entries []uint64, read func(uint64) (topology.Epoch, [
 
 // recall reads a tally from the applied entries after a given one, if memory has all that this needs.
 func (l *Ledger) recall(after uint64, b *book, t *tally) (r reading, ok bool) {
-	tag := l.hasher.tag(b.hash, l.hasher.hashTally(t))
+	tag := l.hasher.tag(l.hasher.hashBook(b), l.hasher.hashTally(t))
 	suspects := b.suspects(tag, after)
 	if suspects.Empty() {
 		return reading{}, true
@@ -161,7 +161,7 @@ func (l *Ledger) recentEntries(tag Tag, within Span) (_ []uint64, all bool) {
 // applyTallies takes in what an accepted bet, release or reversal says of its tallies.
 func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
 	link := func(tally uint64) {
-		tag := l.hasher.tag(b.hash, tally)
+		tag := l.hasher.tag(l.hasher.hashBook(b), tally)
 		b.keys.add(tag, Span{entry, entry}, &l.filters)
 		if !l.linked.repeats(tag, entry) {
 			l.index.Add(tag, Link{Entry: entry})

@@ -44,10 +44,10 @@ func NewThinning(salt, ignoredHashBits uint64, states []State, few int, after ui
 
 func residentAfter(states []State) (map[string]uint64, error) {
 	saved, err := readWithoutAccounts(states)
-	markets := saved.markets
-	ids := make(map[string]uint64, len(markets))
-	for i := range markets {
-		ids[markets[i].id] = markets[i].first
+	ids := make(map[string]uint64, len(saved.markets))
+	for _, listed := range saved.markets {
+		s := listed.decode()
+		ids[s.id] = s.first
 	}
 	return ids, err
 }

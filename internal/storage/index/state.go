@@ -109,8 +109,15 @@ type stateWriter struct {
 func (w stateWriter) add(p []byte) error {
 	_, _ = w.hash.Write(p)
 	w.stateSize += uint64(len(p))
-	if w.chunk = append(w.chunk, p...); w.full() {
-		return w.flush()
+	size := w.store.Tuning.ChunkBytes
+	if len(w.chunk)+len(p) < size {
+		w.chunk = append(w.chunk, p...)
+		return nil
 	}
-	return nil
+	// A checkpoint's state is megabytes, so only as much is copied as completes a chunk.
+	copied := min(size-len(w.chunk)%size, len(p))
+	w.write(append(w.chunk, p[:copied]...))
+	w.write(p[copied:])
+	w.chunk = w.chunk[:0]
+	return w.flush()
 }
