@@ -29,6 +29,7 @@ func (c BinaryCodec) Unmarshal(b []byte, message any) error {
 	if readStreamed(b, message) {
 		return nil
 	}
+	message, _ = unwrap(message)
 	return c.unmarshalAny(b, message)
 }
 
@@ -134,6 +135,7 @@ func (JSONCodec) Unmarshal(b []byte, message any) error {
 	if len(b) == 0 {
 		return nil // As in the binary format, an empty body is an empty message.
 	}
+	message, _ = unwrap(message)
 	if err := codec.ReadJSON(b, message.(proto.Message)); err != nil && !ReadItemByItem(b, message) {
 		// The error quotes the token that was wrong, which may be most of the body.
 		return fmt.Errorf("the body is not JSON for a %s: %s", proto.MessageName(message.(proto.Message)), Truncate(err.Error(), MaxDetailBytes))

@@ -9,17 +9,18 @@ import (
 
 // This file reads the messages that carry nearly all traffic: a stream's bets, its reads of markets, and a single bet.
 //
-// The library makes seven allocations for a bet, after checkShape has been over it. These readers make a handful for
-// a whole message. They only ever say yes: at any field that they do not expect, they leave the message to the library,
+// The library makes seven allocations for a bet, after checkShape has been over it. These readers make one for
+// a whole Reusable message. They only ever say yes: at any field that they do not expect, they leave the message to the library,
 // which also words every error. FuzzStreamedAgainstTheLibrary compares the two.
 
 // readStreamed reports whether it has read an empty message. If not, it has left that as it was.
 func readStreamed(b []byte, message any) bool {
+	message, room := unwrap(message)
 	switch m := message.(type) {
 	case *pb.PlaceBetsRequest:
-		return readBets(string(b), m) // Its strings are parts of this one copy.
+		return readBets(string(b), m, room) // Its strings are parts of this one copy.
 	case *pb.ReadMarketsRequest:
-		return readReads(string(b), m)
+		return readReads(string(b), m, room)
 	case *pb.PlaceBetRequest:
 		return readSingleBet(string(b), m)
 	}
@@ -32,21 +33,21 @@ const (
 	text   = protowire.BytesType
 )
 
-func readBets(data string, m *pb.PlaceBetsRequest) bool {
+func readBets(data string, m *pb.PlaceBetsRequest, room *room) bool {
 	count, ok := countItems(data)
 	if !ok {
 		return false
 	}
-	items, pointers := make([]pb.Item, count), make([]*pb.Item, 0, count)
-	bets, times := bulk[pb.Bet]{size: count}, bulk[timestamppb.Timestamp]{size: count}
+	room = room.sizedFor(count)
+	items := room.itemList.take(count)[:0]
 	wantsCredits := false
 	r := fields{rest: data}
 	for r.more() {
 		switch r.tag() {
 		case 1<<3 | text:
-			item := &items[len(pointers)]
-			pointers = append(pointers, item)
-			r.require(readItem(r.text(), item, &bets, &times, true))
+			item := room.items.next()
+			items = append(items, item)
+			r.require(readItem(r.text(), item, &room.bets, &room.times, true))
 		case 2<<3 | number:
 			wantsCredits = r.number() != 0
 		default:
@@ -54,7 +55,7 @@ func readBets(data string, m *pb.PlaceBetsRequest) bool {
 		}
 	}
 	if !r.failed {
-		m.Items, m.WantsCredits = pointers, wantsCredits
+		m.Items, m.WantsCredits = items, wantsCredits
 	}
 	return !r.failed
 }
@@ -141,23 +142,24 @@ func readTime(data string, m *timestamppb.Timestamp) bool {
 	return !r.failed
 }
 
-func readReads(data string, m *pb.ReadMarketsRequest) bool {
+func readReads(data string, m *pb.ReadMarketsRequest, room *room) bool {
 	count, ok := countItems(data)
 	if !ok {
 		return false
 	}
-	items, pointers := make([]pb.ReadItem, count), make([]*pb.ReadItem, 0, count)
+	room = room.sizedFor(count)
+	items := room.readList.take(count)[:0]
 	r := fields{rest: data}
 	for r.more() {
 		if r.tag() != 1<<3|text {
 			return false
 		}
-		item := &items[len(pointers)]
-		pointers = append(pointers, item)
+		item := room.reads.next()
+		items = append(items, item)
 		r.require(readRead(r.text(), item))
 	}
 	if !r.failed {
-		m.Items = pointers
+		m.Items = items
 	}
 	return !r.failed
 }
@@ -202,20 +204,6 @@ func countItems(data string) (count int, ok bool) {
 		}
 	}
 	return count, !r.failed && count <= MaxBatch
-}
-
-// bulk allocates messages many at a time.
-type bulk[T any] struct {
-	size int
-	free []T
-}
-
-func (b *bulk[T]) into(field **T) *T {
-	if len(b.free) == 0 {
-		b.free = make([]T, b.size)
-	}
-	*field, b.free = &b.free[0], b.free[1:]
-	return *field
 }
 
 // fields reads a message. After a failure it is at its end.

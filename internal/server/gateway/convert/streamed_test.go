@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -43,6 +44,20 @@ func TestOrdinaryBetsAndReadsNeedNoLibrary(t *testing.T) {
 		if got := sent.ProtoReflect().New().Interface(); !readStreamed(encoded(t, sent), got) || !proto.Equal(got, sent) {
 			t.Errorf("sent %v, and read %v", sent, got)
 		}
+	}
+}
+
+func TestAReusedMessageHasNothingOfTheLast(t *testing.T) {
+	bare := &pb.PlaceBetsRequest{Items: []*pb.Item{{Bet: &pb.Bet{}}, {Tag: 1}}}
+	cancel := &pb.PlaceBetsRequest{Items: []*pb.Item{someBets.Items[0], {BetRequestId: "b1"}}} // The library takes over half-way.
+	long := &pb.PlaceBetsRequest{Items: slices.Repeat(someBets.Items, mostReused)}
+	for _, sent := range []proto.Message{someBets, bare, cancel, bare, someReads, &pb.ReadMarketsRequest{Items: []*pb.ReadItem{{}}}, long, bare} {
+		got := sent.ProtoReflect().New().Interface()
+		reusable := Reuse(got)
+		if err := (BinaryCodec{}).Unmarshal(encoded(t, sent), reusable); err != nil || !proto.Equal(got, sent) {
+			t.Errorf("sent %v, and read %v with the error %v", sent, got, err)
+		}
+		reusable.Release()
 	}
 }
 
