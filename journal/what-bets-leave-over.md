@@ -44,15 +44,16 @@ Having the node refuse would serve every SDK, but would shut out a client that r
 ## One judge of what is left over
 Only packing gave way, only behind a line, and not if a rebuild waited for it. Now each step of packing, merging, verifying and copying history waits 100 ms longer, and laggards gain at a quarter of the pace.
 That holds while the node is short of CPU, and is in a burst or has a line. It lasts for at most 10 s. Mending never gives way, nor do the merges of a shard that has half of the runs that it may.
+We have not timed this rule, or the going round, at full scale.
 
-Being short of CPU is not enough. On a machine with no cores to spare that is always so, and a rebuild that is drawn out meets the next burst with half of the cluster.
+A node that is catching up does not take its own backlog for a burst. Being short of CPU is not enough either. On a machine with no cores to spare that is always so, and a rebuild that is drawn out meets the next burst with half of the cluster.
 
 ## A loss just after a cut
 `drill loss-after-cut` has the witness pass on what was decided in the cut. At `--scale 0.3 --nodes 2 --shards 2 --markets 2000 --fault-at 1s --outage 14s` its link needs 0.87 s, and the limit is 2.54.
 Bets waited 2.5 to 2.8 s: 0.3 for the first election, 1.1 for the log, 0.3 for the second election, 0.2 for the first commit, and up to 1 s for the crowd.
 
 That last part was a mistake. Frames that had waited out the cut arrived behind newer heartbeats, so the path passed for narrow, and the new owner let its crowd in by rounds.
-They no longer count. After a cut of 9 s, p99.9 went from 2.46 to 1.68 s, in one run each.
+They no longer count. After a cut of 9 s, p99.9 went from 2.46 to 1.68 s, in one run each. After the cut of 21 s it is 2.2 and 2.6 s in two runs, with 5 to 7% of the CPU stolen, so the limit is not met safely.
 
 | Also tried | Result |
 | --- | --- |

@@ -86,8 +86,12 @@ type jobs struct {
 	givesWay       bool
 }
 
-// Bursting reports whether a node's logs are taking much more than they usually do.
-func Bursting(n *Node) bool { return n.view.Of(n.cfg.Self).Bursting }
+// Bursting reports whether a node's logs are taking much more than they usually do. Those of one that is catching up
+// always are, and it has no bets of its own to spare. In a real burst its donors hold it back.
+func Bursting(n *Node) bool {
+	own := n.view.Of(n.cfg.Self)
+	return own.Bursting && !own.CatchingUp
+}
 
 // GiveWay says whether bets are strained, so that replicas which lag should gain on the log only slowly.
 func GiveWay(n *Node, on bool) { n.jobs.givesWay = on }

@@ -65,19 +65,28 @@ func (s *story) writeLongBets(at *machine, count int) (bytes int) {
 	return bytes
 }
 
-// The owner may read less for laggards than its shard writes. The replica must gain all the same,
-// and be sent no call until it has.
+// The replica must gain on the log, and be sent no call until it is level.
 func TestAReplicaThatGainsSlowlyIsBehindUntilItIsLevel(t *testing.T) {
-	t.Parallel()
-	s := &story{T: t, lease: 200 * ms, catchUp: 20 << 10}
-	s.play("cluster 1+1+1\ncut north from south,witness\nuntil south-1 serving")
-	owner, laggard := s.nodes("south-1")[0], s.nodes("north-1")[0]
-	defer s.betEvery(ms/2, owner)()
-	s.play("run 3s\nmend north")
-	s.wait(func() bool { return statusOf(laggard).Role == shard.Behind })
-	s.wait(func() bool { return statusOf(laggard).Role == shard.Following })
-	const entriesIn100ms = 40
-	if lacks := int(statusOf(owner).Released) - int(statusOf(laggard).Applied); lacks > entriesIn100ms {
-		t.Errorf("it takes calls while it lacks %d entries", lacks)
+	for name, c := range map[string]struct {
+		catchUp  int64
+		comeBack string
+	}{
+		"the owner may read less than its shard writes": {20 << 10, "mend north"},
+		"its link carries little more than that":        {32 << 20, "mend north\nthin north from south to 400000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &story{T: t, lease: 200 * ms, catchUp: c.catchUp}
+			s.play("cluster 1+1+1\ncut north from south,witness\nuntil south-1 serving")
+			owner, laggard := s.nodes("south-1")[0], s.nodes("north-1")[0]
+			defer s.betEvery(ms/2, owner)()
+			s.play("run 3s\n" + c.comeBack)
+			s.wait(func() bool { return statusOf(laggard).Role == shard.Behind })
+			s.wait(func() bool { return statusOf(laggard).Role == shard.Following })
+			const entriesIn100ms = 40
+			if lacks := int(statusOf(owner).Released) - int(statusOf(laggard).Applied); lacks > entriesIn100ms {
+				t.Errorf("it takes calls while it lacks %d entries", lacks)
+			}
+		})
 	}
 }
