@@ -73,9 +73,20 @@ In the simulator the shard then moved 3 to 7 times in a minute, and most returns
 | **While a node has stepped aside for its links, it sends back every entry that it takes** | Yes | It is well again once that has made no queue for 1.5 s. The shard moved once, at every rate from a tenth to one and a half times the peak's log |
 
 The echo is about what an owner would send. At 2.2 times the log it passes, and the shard still moves up to 7 times, since a stand-in then adds a third copy.
-While the link is thin the echo keeps it full. So the witness stands in, and bets that enter in that region take 245 ms, where they took 160 to 240.
+While the link is thin the echo keeps it full, so the witness stands in. It stops while any shard has no well owner, since that shard may need the link.
 
-**Just after starving.** We could not make bets wait for 2 s there, in the simulator or on real processes at up to 33,000 bets a second.
+Two more causes showed only on real processes, in `drill region-thin --scale 0.15`. Each figure is p99.9 in a second, from one run on a busy machine.
+
+| | While the link is thin | As the shards go home |
+| --- | --- | --- |
+| Before | 220 to 2,380 | |
+| With the echo | 225 to 640 | 140 |
+| And a region that has stepped aside names no entrance | 140 to 165 | 580 |
+| **And the bets of a hand-over are not rationed as a crowd** | 110 to 145 | 170 to 195 |
+
+Clients had gone on sending bets to the thin region, which dropped some. And for a minute after any path had been narrow, a replica without an owner passed on one bet in its first round. The rest waited 500 ms to be forwarded again.
+
+**Just after starving.** We could not make bets wait for 2 s there, in the simulator or on real processes at up to 33,000 bets a second. A starved region's paths are found narrow too, so that rationing may have been the cause.
 
 ## Decide again if
 The witness is so far away that 40 ms no longer covers the way to it, or bursts last for longer than 12 s.

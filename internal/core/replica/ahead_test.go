@@ -38,7 +38,7 @@ func TestWhenVotesForAnEarlyBidElect(t *testing.T) {
 		"not while its own promise lasts: [1 false]": func(r *replicaRig) { r.getsVotes(2); r.seekUntil(1) },
 		"as soon as that ends: [2 true]":             func(r *replicaRig) { r.getsVotes(2); r.seekUntil(0) },
 		"not after it has heard its owner, nor for its next bid: [3 false]": func(r *replicaRig) {
-			r.hear(north, r.renewal(message.Cursors{}))
+			r.hear(north, &message.Append{Prev: r.log.end()}) // Unlike a renewal, that leaves its promise to end soon.
 			r.seekUntil(0)
 			r.getsVotes(2)
 		},

@@ -25,6 +25,11 @@ var caughtBy = map[string]tests{
 	"Take a forward's reading of the clock for a majority's": {"lab/sim", "TestTwoFrozenVoters"},
 	"Count a forward's reading of the clock, whatever it is": {"lab/sim", "TestTwoFrozenVoters"},
 
+	"Votes: keep an early bid after word from the owner": {"core/replica", "TestWhenVotesForAnEarlyBid"},
+	"Votes: stand in the epoch of a withdrawn bid":       {"core/replica", "TestWhenVotesForAnEarlyBid"},
+	"Votes: count an offer for any log":                  {"core/replica", "TestWhatAnHeirMakesOfOffers"},
+	"Votes: count an offer's promise from the campaign":  {"core/replica", "TestWhatAnHeirMakesOfOffers"},
+
 	"Copy a rotten volume to a store":                      {"storage/archive", "TestARottenVolume"},
 	"Count a copy that has not been read back":             {"storage/archive", "TestNoReceiptRests"},
 	"Count the lease from the reply":                       {"core/replica", "TestALeaseRunsFrom"},
@@ -128,7 +133,7 @@ var caughtBy = map[string]tests{
 	"Evict nothing while a stub is lost":       {"lab/sim", "TestANodeThatHasLostItsStubs"},
 }
 
-var bugs = slices.Concat(plainBugs, rebuildBugs, fundsBugs, limitsBugs, repairBugs, bootsBugs)
+var bugs = slices.Concat(plainBugs, rebuildBugs, fundsBugs, limitsBugs, repairBugs, bootsBugs, votesBugs)
 
 var plainBugs = []bug{
 	{
