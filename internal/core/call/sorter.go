@@ -68,6 +68,13 @@ func (s *Sorter) Drain(yield func(*Slab) bool) {
 }
 
 // Take is Drain into a new slice.
-func (s *Sorter) Take() []*Slab {
-	return slices.AppendSeq(slices.Grow([]*Slab(nil), len(s.slabs)), s.Drain)
+func (s *Sorter) Take() []*Slab { return s.AppendTo(nil) }
+
+// AppendTo is Drain onto the end of a slice. Unlike slices.AppendSeq, it makes no garbage.
+func (s *Sorter) AppendTo(slabs []*Slab) []*Slab {
+	slabs = slices.Grow(slabs, len(s.slabs))
+	for slab := range s.Drain {
+		slabs = append(slabs, slab)
+	}
+	return slabs
 }

@@ -118,9 +118,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 			g.resize(l.borrowers)
 			g.shareOut(send)
 		}
-		for q := range g.queues {
-			q.spare.noteLine(now, g.horizon(), q.waiting)
-		}
+		g.noteLines(now)
 	}
 	if now-l.tidiedAt >= tidyEvery {
 		l.tidy()
@@ -189,6 +187,7 @@ func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool)
 		if g, took := from.gate, now-b.leftAt; took >= g.path/2 {
 			g.answered(now, took, final)
 			from.spare.answered(now, g.horizon(), took, took-b.way, writes, final)
+			g.overloaded = g.overloaded || from.spare.overloaded
 		}
 		l.unanswered[from.sender.token] -= writes
 		madeRoom = madeRoom || from.gate.waiting > 0

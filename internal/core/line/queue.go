@@ -27,8 +27,9 @@ type gate struct {
 	senders []*sender
 	turn    int // Where the next sharing out begins.
 
-	open      bool // It is among Line.open.
-	ownerless bool
+	open       bool // It is among Line.open.
+	ownerless  bool
+	overloaded bool // Some queue's spare may be.
 }
 
 // count says where some writes are.
@@ -127,6 +128,18 @@ func (q *queue) take(most int) *call.Slab {
 func (q *queue) full() bool {
 	g := q.gate
 	return g.waiting >= g.room && q.waiting > g.room/len(g.senders)/len(q.sender.queues)
+}
+
+// noteLines comes at the end of every Advance. It leaves a calm gate's queues alone, since each would be a cache miss.
+func (g *gate) noteLines(now time.Duration) {
+	if g.waiting == 0 && !g.overloaded {
+		return
+	}
+	g.overloaded = false
+	for q := range g.queues {
+		q.spare.noteLine(now, g.horizon(), q.waiting)
+		g.overloaded = g.overloaded || q.spare.overloaded
+	}
 }
 
 // resize follows the window, while so many shards need a loan.

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -76,6 +77,7 @@ type Contact struct {
 // Vitals returns what to tell every peer. Confirm completes it for one.
 func (v *View) Vitals() Vitals {
 	m := Vitals{Mono: v.now.Mono, Wall: v.now.Wall, Condition: v.own.Condition}
+	m.Contacts = slices.Grow(m.Contacts, len(v.all))
 	for _, p := range v.all {
 		if !p.Alive {
 			continue
@@ -129,7 +131,9 @@ func ReadVitals(r *wire.Reader) Vitals {
 		Slow: slow, Full: fullness != 0, RoomForResolves: fullness == fullButForResolves, Spare: spare, CatchingUp: r.Bool(), Loaded: r.Bool(),
 		Delay: readDuration(r), SyncTime: readDuration(r), TurnLateness: readDuration(r), LastSync: readDuration(r),
 	}
-	for range r.Count() {
+	count := r.Count()
+	m.Contacts = slices.Grow(m.Contacts, min(count, math.MaxUint8))
+	for range count {
 		m.Contacts = append(m.Contacts, Contact{Node: quorum.ReadNode(r), Leg: readDuration(r), Sound: r.Bool(), Loaded: r.Bool(), Delay: readDuration(r)})
 	}
 	return m

@@ -21,7 +21,8 @@ func (t Token) ID() uint64 {
 	if t.Configured() {
 		return xxh3.HashString(t.Name)&^1 | 2
 	}
-	return xxh3.HashString(t.Name+" "+t.Hash) | 1
+	both := append(make([]byte, 0, 160), t.Name...) // Every call asks, so this stays on the stack.
+	return xxh3.Hash(append(append(both, ' '), t.Hash...)) | 1
 }
 
 // NoTokensID is the ID of no token.

@@ -397,8 +397,11 @@ func (g *group) knowsMembers(node topology.NodeID) bool {
 // read within maxAge. That goes by Time.Mono: if both of this node's clocks jump together,
 // every earlier reading seems to jump with them.
 func (g *group) wallClocks(maxAge time.Duration) lease.WallClocks {
-	clocks := make(lease.WallClocks, 1, 1+len(g.peers))
-	clocks[0] = lease.ReadWallClock(g.self.node, g.now.Wall.SinceUnixEpoch(), g.now.Mono, 0)
+	return g.appendWallClocks(make(lease.WallClocks, 0, 8), maxAge) // Stays on the caller's stack for any real shard.
+}
+
+func (g *group) appendWallClocks(clocks lease.WallClocks, maxAge time.Duration) lease.WallClocks {
+	clocks = append(clocks, lease.ReadWallClock(g.self.node, g.now.Wall.SinceUnixEpoch(), g.now.Mono, 0))
 	for _, p := range g.peers {
 		if node := g.node(p.node); node.ClockAt != 0 && g.now.Mono.Since(node.ClockAt) < maxAge {
 			clocks = append(clocks, node.Clock)

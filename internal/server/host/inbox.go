@@ -125,7 +125,7 @@ func (in *inbox) swap(e *node.Events, clock func() shard.Time) (now shard.Time, 
 			expired = append(expired, refusal{ref.Ticket(), why})
 		}
 	})
-	e.Slabs = slices.AppendSeq(e.Slabs, in.reads.Drain)
+	e.Slabs = in.reads.AppendTo(e.Slabs)
 	clear(in.work)
 	if in.taken != nil {
 		close(in.taken)
