@@ -14,7 +14,7 @@ const burstFloor = 256 << 10
 // the usual one, so what waits for the end of a burst also gets its turn at the highest peak.
 type tide struct {
 	present, usual float64       // Moving averages, in bytes a second.
-	loadedFor      time.Duration // Since it was last under burstFloor.
+	loadedFor      time.Duration // Since both were last under burstFloor.
 
 	logged   int64
 	judgedAt lease.Instant
@@ -26,7 +26,7 @@ func (t *tide) bursting(logged int64, now lease.Instant) bool {
 		rate := float64(logged-t.logged) / elapsed.Seconds()
 		t.logged, t.judgedAt = logged, now
 		follow(&t.present, rate, elapsed, averageOver)
-		if t.loadedFor += elapsed; t.present < burstFloor {
+		if t.loadedFor += elapsed; max(t.present, t.usual) < burstFloor { // The pause of a failover is no quiet spell.
 			t.loadedFor = 0
 		}
 		// A quiet spell says little of what the cluster can carry, so it counts for no more than quietWeight.

@@ -24,6 +24,8 @@ func TestABurstIsALoadThatHasNotLasted(t *testing.T) {
 		{"the start of the peak", peak, time.Second, true},
 		{"the peak", peak, 4 * time.Second, false},
 		{"more of it", peak, time.Minute, false},
+		{"a failover", 0, time.Second, false},
+		{"the peak after that", peak, time.Second, false},
 		{"the start of a burst", peak * 5 / 2, averageOver, true},
 		{"10 s of that", peak * 5 / 2, 10 * time.Second, true},
 		{"the peak again", peak, averageOver, false},
