@@ -25,6 +25,8 @@ Credits also had to be right at once, since too few meant a refusal. So they had
 | | A shard borrows from the node only beyond its spare places | Wrong: all eight thought that they alone borrowed, and let in 450 ms of work at once |
 | Another token | An equal share of its shard's window | Model: with all its bets on one market, it waited 2.5 s. The bottleneck was shared, and the flood had eight windows to its one |
 | | **Those that do not surge may overdraw twofold** | Model: all in time |
+| Two entrances | Both aim at the same wait | At 1.3 times capacity for 3 s, p99 was 2.1 s where one queue gives 0.9. Model: the entrance whose writes took 25 ms longer waited 2.8 s and not 1.0. Each window integrates its own error, so the slower starves |
+| | **A place for one in 14 of the writes that wait** | Model: 1.2 to 1.35 s. With one in 10 it was 1.1 to 1.27, but the queue beyond the line reached 348 ms |
 | A stalled shard | Park its writes, as credits did | Not needed. It has its own window, which fades only as answers come |
 | Busy markets | A count-min sketch | Not built. With few counters, one quiet market in 64 would wait with the flood |
 | | **Misra and Gries's count, of four markets** | It confuses no two, and needs nothing when a write is answered |
@@ -38,4 +40,4 @@ At first the credits covered only twice the windows, and the rest waited in the 
 So far only in the model: at 1.2 times capacity for 5 s nothing is refused, and no write waits over 1.33 s. At ten times, 99% of capacity is decided.
 
 ## When to decide again
-If entrances with unequal loads wait very unequally. Their windows tend to equal rates, and not to equal waits.
+If entrances still wait very unequally. The owner would then have to take forwarded writes by their age.

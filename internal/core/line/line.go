@@ -52,15 +52,17 @@ type batch struct {
 	unanswered int
 }
 
-// tripsOf returns the most round trips that one of a slab's writes takes, one after the other.
-func tripsOf(slab *call.Slab, op schema.Op) int {
-	switch {
-	case slab.Unpaid, op == schema.Release, op == schema.PayOut, op == schema.ReversePayout:
-		return mostTrips
-	case slab.Timed:
-		return 2
+// wayOf returns how long a slab's writes should take, if they meet no queue.
+func (q *queue) wayOf(slab *call.Slab) time.Duration {
+	trips := 1
+	switch op := q.kind.op; {
+	case op == schema.Release, op == schema.PayOut, op == schema.ReversePayout:
+		trips = mostTrips
+	case slab.Unpaid, slab.Timed && q.gate.ownedHere: // It first waits for its debit, or for the other region's clocks.
+		trips = 2
 	}
-	return 1
+	way := time.Duration(trips) * q.gate.path
+	return max(way, way*3/2-leastQueueing) // A window grows by what it is allowed over what it takes, which on a long path would be too little.
 }
 
 // New is for a cluster of so many shards.
@@ -104,7 +106,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 	send := func(from *queue, writes int) {
 		for writes > 0 {
 			slab := from.take(writes)
-			slab.Stamp(l.issue(batch{from, now, time.Duration(tripsOf(slab, from.kind.op)) * from.gate.path, slab.Len()}))
+			slab.Stamp(l.issue(batch{from, now, from.wayOf(slab), slab.Len()}))
 			from.add(-slab.Len(), slab.Len())
 			leaving, writes = append(leaving, slab), writes-slab.Len()
 		}
@@ -185,8 +187,8 @@ func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool)
 		from.add(0, -writes)
 		// The retry of a decided key never reaches the owner, and so says nothing of its queue.
 		if g, took := from.gate, now-b.leftAt; took >= g.path/2 {
-			g.answered(now, took, final)
-			from.spare.answered(now, g.horizon(), took, took-b.way, writes, final)
+			g.answered(now, took, b.way+g.queueing(), final)
+			from.spare.answered(now, g.horizon(), took-b.way, writes, final)
 			g.overloaded = g.overloaded || from.spare.overloaded
 		}
 		l.unanswered[from.sender.token] -= writes
@@ -201,6 +203,7 @@ func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool)
 // Way describes the way to a shard.
 type Way struct {
 	Ownerless bool
+	OwnedHere bool // In this node's region.
 	// Path is how long one round trip would take if it met no queue. Zero means that nobody can tell, and changes nothing.
 	Path time.Duration
 }
@@ -215,7 +218,7 @@ func (l *Line) SetWays(wayTo func(slot int) Way) {
 		}
 		for priority := range l.gates[slot] {
 			g := &l.gates[slot][priority]
-			g.ownerless, g.path = way.Ownerless, cmp.Or(way.Path, g.path)
+			g.ownerless, g.ownedHere, g.path = way.Ownerless, way.OwnedHere, cmp.Or(way.Path, g.path)
 		}
 	}
 }

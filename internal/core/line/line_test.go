@@ -71,6 +71,18 @@ func TestAFifthOverCapacityForFiveSecondsWaitsItsTurn(t *testing.T) {
 	})
 }
 
+func TestTwoEntrancesWaitAlikeThoughOnesWritesTakeLonger(t *testing.T) {
+	const offered = 240_000
+	each(t, []int{25, 50, 75}, func(t *testing.T, percentFar int) {
+		m := newModel(offered*5/6, usualPath)
+		near, far := bets(offered*(100-percentFar)/100).onOneMarket(), bets(offered*percentFar/100).with(func(c *client) { c.far = true })
+		m.run(5*time.Second, near, far)
+		m.drain()
+		wantAll(t, near, 1500*ms)
+		wantAll(t, far, 1500*ms)
+	})
+}
+
 func TestASurgeIsDecidedAtCapacityAndLeavesNoTrace(t *testing.T) {
 	const capacity, length = 30_000, 6 * time.Second
 	each(t, []int{3, 10}, func(t *testing.T, times int) {

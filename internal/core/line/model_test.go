@@ -14,6 +14,7 @@ const (
 	ms          = time.Millisecond
 	modelShards = 8
 	inTime      = 400 * ms
+	farther     = 25 * ms
 	holdFor     = 2 * time.Second // As a replica does.
 )
 
@@ -34,12 +35,12 @@ type model struct {
 	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
 	stopped  []uint32      // The shards that have no owner.
 
-	queues                [2]fifo.Queue[write] // By token.
-	served                int
-	onPath, onDisk, stuck fifo.Queue[write]
-	serial                int
-	longestBeyond         time.Duration // From the line to an answer.
-	longestLine           int
+	queues                           [2]fifo.Queue[write] // By token.
+	served                           int
+	onPath, onFarPath, onDisk, stuck fifo.Queue[write]
+	serial                           int
+	longestBeyond                    time.Duration // From the line to an answer.
+	longestLine                      int
 }
 
 type write struct {
@@ -58,6 +59,7 @@ type client struct {
 	cold     bool // They are retries of old keys, each of which takes the disk a second.
 	retry    bool // They are retries of recent keys, which are answered at once.
 	alone    bool
+	far      bool // It stands for another entrance: it has a window of its own, and its answers take farther longer.
 	credits  bool // See keepingToCredits.
 	model    *model
 	grant    int
@@ -144,7 +146,9 @@ func (m *model) inThisMillisecond(rate int) int {
 
 func (m *model) offer(c *client) {
 	market := 0
-	if !c.hot {
+	if c.far {
+		market = 1
+	} else if !c.hot {
 		m.serial += 40503
 		market = 1 + m.serial%(len(modelMarkets)-1)
 	}
@@ -204,7 +208,14 @@ func (m *model) turn() {
 	for due := m.bunch == 0 || m.now%m.bunch == 0; due && m.onPath.Len() > 0 && m.onPath.At(0).ends <= m.now; {
 		w := m.onPath.Pop()
 		m.longestBeyond = max(m.longestBeyond, m.now-w.left)
-		reply(w, call.OK)
+		if w.Caller.(*client).far {
+			m.onFarPath.Push(w)
+		} else {
+			reply(w, call.OK)
+		}
+	}
+	for m.onFarPath.Len() > 0 && m.onFarPath.At(0).ends+farther <= m.now {
+		reply(m.onFarPath.Pop(), call.OK)
 	}
 	m.Answered(m.now, replies)
 	for i := range replies {

@@ -27,9 +27,9 @@ type gate struct {
 	senders []*sender
 	turn    int // Where the next sharing out begins.
 
-	open       bool // It is among Line.open.
-	ownerless  bool
-	overloaded bool // Some queue's spare may be.
+	open                 bool // It is among Line.open.
+	overloaded           bool // Some queue is.
+	ownerless, ownedHere bool // See Way.
 }
 
 // count says where some writes are.
@@ -142,17 +142,32 @@ func (g *gate) noteLines(now time.Duration) {
 	}
 }
 
+// forLine returns the places that the gate has for the length of its line. That may not yet have been cut back to its room.
+func (g *gate) forLine() int {
+	if !g.overloaded {
+		return 0
+	}
+	return min(g.waiting, g.longestLine()) / linePerPlace
+}
+
+// queueing returns how long its writes may queue beyond it.
+func (g *gate) queueing() time.Duration {
+	if g.overloaded {
+		return leastQueueing
+	}
+	return mostQueueing
+}
+
 // resize follows the window, while so many shards need a loan.
 func (g *gate) resize(borrowers int) {
 	// Before a shard has shown its rate, there is room for three of the largest message.
 	const roomPerLoan = 4
-	overloaded := false
 	g.spares = 0
 	for q := range g.queues {
-		overloaded, g.spares = overloaded || q.spare.overloaded, g.spares+q.spare.places.whole()
+		g.spares += q.spare.places.whole()
 	}
-	loan := loanOf(borrowers, overloaded)
-	g.size = min(g.earned()+loan, widestWindow)
+	loan := loanOf(borrowers, g.overloaded)
+	g.size = min(g.earned()+loan+g.forLine(), widestWindow)
 	g.room = max(g.longestLine(), roomPerLoan*loan)
 }
 

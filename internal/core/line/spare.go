@@ -3,9 +3,9 @@ package line
 import "time"
 
 // A queue whose writes are prompt has sparePerAnswer spare places for each answer of the last horizon. That carries
-// it through a failover, and lets its rate rise tenfold in one trip. They fade over spareLasts.
+// it through a failover, and lets its rate rise many times over in one trip. They fade over spareLasts.
 const (
-	sparePerAnswer = 3
+	sparePerAnswer = 2
 	spareLasts     = 2 * time.Second
 )
 
@@ -27,16 +27,16 @@ func (s *spare) fade(now, horizon time.Duration) {
 	s.places, s.recent, s.fadedAt = s.places.faded(elapsed, spareLasts), s.recent.faded(elapsed, horizon), now
 }
 
-// answered takes writes that left the line together and took so long, of which they queued for a part. So many of their answers were final.
-func (s *spare) answered(now, horizon, took, queued time.Duration, writes, final int) {
+// answered takes writes that left the line together and queued for so long beyond it. So many of their answers were final.
+func (s *spare) answered(now, horizon, queued time.Duration, writes, final int) {
 	s.fade(now, horizon)
 	s.recent += placesOf(final)
 	switch {
-	case took > horizon:
+	case queued > mostQueueing:
 		s.places = max(s.places-sparePerAnswer*placesOf(writes), 0)
 		hasLine := now-s.waitedAt < horizon
 		s.overloaded = s.overloaded || hasLine && s.places == 0
-	case queued < queueing/2, queued < queueing && !s.overloaded:
+	case queued < leastQueueing/2, queued < leastQueueing && !s.overloaded:
 		s.places = max(s.places, min(s.places+sparePerAnswer*placesOf(final), sparePerAnswer*s.recent))
 	}
 }

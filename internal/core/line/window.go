@@ -3,15 +3,22 @@ package line
 import "time"
 
 const (
-	// A write is late if it takes longer than mostTrips round trips and then queueing, from the line to its answer.
-	// A funded bet with a deadline takes that many trips. Less queueing leaves the cores idle between batches.
-	// More adds no answers, and comes out of the 400 ms within which the bets beside a surge should be decided.
-	mostTrips, queueing = 3, 70 * time.Millisecond
+	// A write may queue for mostQueueing beyond the line, on top of its round trips. That comes out of the 400 ms
+	// within which the bets beside a surge should be decided.
+	mostQueueing = 180 * time.Millisecond
+	// A shard that is overloaded is held to leastQueueing. Less would leave the cores idle between batches.
+	leastQueueing = 60 * time.Millisecond
+	// Its window also has a place for one in linePerPlace of the writes that wait. So the entrance with the longer line gets
+	// more of the owner. Otherwise the one whose writes took a little longer would lose nearly all of its window to the other.
+	// The longest line then brings the queueing up to mostQueueing, so the shards that share its bottleneck are not held back.
+	linePerPlace = 14
+	// mostTrips is how many round trips a payout takes.
+	mostTrips = 3
 	// longestHorizon leaves a queue time to drain before its replica gives up on the calls.
 	longestHorizon = 1500 * time.Millisecond
 
 	// meanOver is the number of horizons over which a shard's rate is taken.
-	meanOver = 3
+	meanOver = 2
 
 	// A node lends unproven places to the shards that need more than they have earned, so that a burst on a quiet one
 	// need not wait. An overloaded shard has a part of only leastUnproven. Those carry a small load over a delay that the path does not show.
@@ -22,8 +29,8 @@ const (
 
 // window works out how many writes a shard may have unanswered.
 //
-// It earns as many places as it answers in a horizon. So by Little's law its writes take no longer than that, even if all
-// places are in use. While they are quicker, each place earns more than one, and the window grows. That needs no
+// It earns as many places as it answers in the time that its writes are allowed. So by Little's law they take no longer
+// than that, even if all places are in use. While they are quicker, each place earns more than one, and the window grows. That needs no
 // knowledge of the bottleneck, which may be a core, a disk or a link, at any node.
 //
 // The rate is a mean over several horizons, and a late answer counts for less. Where shards share a queue,
@@ -32,7 +39,7 @@ const (
 // The answers fade only as more come, or while nothing is asked. A shard that is changing owners therefore keeps its window.
 type window struct {
 	path time.Duration // One round trip that meets no queue.
-	// These fade over meanOver horizons. A late answer counts in full only among all.
+	// These fade over meanOver horizons. Each answer counts in full only among all.
 	answers, all places
 	fadedAt      time.Duration
 }
@@ -46,11 +53,15 @@ func placesOf(writes int) places { return places(writes) * onePlace }
 
 func (p places) whole() int { return int(p / onePlace) }
 
-func (p places) faded(by, over time.Duration) places {
-	return p * places(over.Microseconds()) / places((over + by).Microseconds())
+// times returns p × a / b.
+func (p places) times(a, b time.Duration) places {
+	return p * places(a.Microseconds()) / places(b.Microseconds())
 }
 
-func (w *window) horizon() time.Duration { return min(mostTrips*w.path+queueing, longestHorizon) }
+func (p places) faded(by, over time.Duration) places { return p.times(over, over+by) }
+
+// horizon is the longest that any write is allowed.
+func (w *window) horizon() time.Duration { return min(mostTrips*w.path+mostQueueing, longestHorizon) }
 
 func (w *window) earned() int { return w.answers.whole() / meanOver }
 
@@ -72,9 +83,10 @@ func (w *window) fade(now time.Duration) {
 	w.answers, w.all, w.fadedAt = w.answers.faded(elapsed, over), w.all.faded(elapsed, over), now
 }
 
-// answered takes so many final answers, which each took so long.
-func (w *window) answered(now, took time.Duration, final int) {
+// answered takes so many final answers, which each took so long, and were allowed so long.
+func (w *window) answered(now, took, allowed time.Duration, final int) {
 	w.fade(now)
 	w.all += placesOf(final)
-	w.answers += placesOf(final).faded(max(took-w.horizon(), 0), w.horizon())
+	allowed = min(allowed, w.horizon())
+	w.answers += placesOf(final).times(allowed, w.horizon()).times(allowed, max(took, allowed))
 }

@@ -90,7 +90,8 @@ func (in *inbox) settle(now time.Duration, e *node.Effects, gathering bool) {
 	defer in.mu.Unlock()
 	if e.Status != nil {
 		in.line.SetWays(func(slot int) line.Way {
-			return line.Way{Ownerless: e.Status.Routes[slot].Owner == 0, Path: e.Status.Routes[slot].Path}
+			route := &e.Status.Routes[slot]
+			return line.Way{Ownerless: route.Owner == 0, OwnedHere: route.Owner.Site() == in.config.Self.Site(), Path: route.Path}
 		})
 	}
 	in.gathering = gathering
