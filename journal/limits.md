@@ -33,10 +33,10 @@ An entry's `decidedAt` never decreases along a statement, so replicas count by t
 | --- | --- | --- |
 | Fast, alone | End a period or a cooling-off early | No majority agrees with it, and it dates nothing |
 | Disputed. Entries then get a time that most clocks have reached, which may be a day old | Count a bet in yesterday, or begin a cooling-off that is already over | Whatever turns on time is undecided. Cuts, exclusions, withdrawals and accounts without limits go on |
-| Frozen, with readings that still agree | The same, for a round trip | Rises, reopens and limited deposits wait for new readings, as a `notAfter` does |
+| Frozen, with readings that still agree | The same, for a round trip | Rises, reopens, limited deposits and debits that a limit may reject wait for new readings, as a `notAfter` does |
 | Fast, with most others | End everything early, and hold the account in that period | Nothing can tell. An exclusion's end is judged by the clock and not by `decidedAt`, so an earlier jump does not shorten it |
 
-A debit does not wait for new readings: that would be a third round trip for every limited bet. The risk needs an owner that is frozen across midnight, with nobody able to replace it, and it lasts one round trip.
+Other debits do not wait for new readings, which would be a third round trip for every limited bet. That leaves [an open bug](bugs/a-frozen-owner-counts-a-bet-in-yesterday.md).
 
 A rise states in its entry when it applies. So nodes with different settings cannot disagree, and a change of the setting shortens no wait that has begun.
 
@@ -57,7 +57,17 @@ On two cores of a busy 32-core machine, so small differences are noise.
 | --- | ---: | ---: | ---: |
 | µs a debit, in three runs | 4.0 to 4.4 | 4.7 to 5.3 | 4.9 to 5.3 |
 
-So limits cost an owner 0.6 to 1.0 µs a bet, and each other replica less. A funded bet costs the cluster about 120 µs.
+So limits cost an owner 0.6 to 1.0 µs a bet. In profiles of whole nodes, three limits take 1.6% of the CPU, and their prefetching up to 1.2% more.
+
+    homeward drill peak --funded --limits 3 --nodes 1 --copies 1 --rate 6000 --hot-rate 2000 --markets 2000
+
+| CPU µs a bet, alternated | No limit | Three |
+| --- | ---: | ---: |
+| 100,000 accounts, 12 s | 141, 131, 136 | 162, 136, 144 |
+| 20,000 accounts, 20 s | 158, 159, 159 | 168, 170, 167 |
+| The same, on a busier machine, with the limits' run first | 170, 170 | 169, 171 |
+
+The drills say 0% to 8%, against a goal of 5%. Each load follows at once on the writes that set the limits, whose indexing may count in it. No run at the full peak has settled this.
 
 | A statement of 1,001,100 entries, on 1+1+1 nodes 35 ms apart | Owner read, ms | Local read |
 | --- | ---: | ---: |

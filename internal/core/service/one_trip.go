@@ -38,7 +38,7 @@ func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 	}
 	var earlier schema.Record
 	_, presence, _ := sv.ledger.FindPosting(&debit, &earlier)
-	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) {
+	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) || sv.needsFreshTime(&debit) {
 		q := new(queued)
 		q.read(SlabOf(&call.Call{Request: *bet}).At(0), sv.now.Mono)
 		q.from = from

@@ -30,7 +30,10 @@ func hasEveryDeposit(sv *Service, req *schema.Request) *Refusal {
 }
 
 // needsFreshTime reports whether a write of an account must wait for new readings of the clocks, as a bet with a deadline does.
-// A debit does not, since that would add a round trip to every bet. See journal/limits.md for what that risks.
+// A debit waits only if a limit may reject it, or every bet would take another round trip. See journal/limits.md for what that risks.
 func (sv *Service) needsFreshTime(req *schema.Request) bool {
+	if req.Op == schema.Debit {
+		return ledger.GuardOf(sv.draft).MayForbid(req)
+	}
 	return req.Tagged == schema.KindCashier && ledger.GuardOf(sv.draft).TurnsOnClock(req)
 }

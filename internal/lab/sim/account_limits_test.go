@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -60,12 +61,10 @@ func TestAWrongClockDelaysWhatTurnsOnTimeAndNothingElse(t *testing.T) {
 	mustAccept(delayed...)
 }
 
+// wakeFrozenOwner has the account's owner get a request as it wakes from a freeze across midnight, and returns the final record.
 // See TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline.
-func TestAnOwnerThatWasFrozenShortensNoCoolingOff(t *testing.T) {
+func (s *story) wakeFrozenOwner(req schema.Request) (rec *schema.Record, sentAt schema.Micros) {
 	const frozenFor = 20 * time.Second
-	s := &story{T: t, lease: config.DefaultLease}
-	s.play("cluster 2+2+1 funded")
-	s.answerAt("south-1", storyLimit("limit", schema.StakeLimit, 100))
 	s.play("crash north\nrun 2s\npause south-1\nfreeze south-1\ncut south-1 from all")
 	owner := s.nodes("south-1")[0]
 	s.c.runFor(frozenFor)
@@ -73,12 +72,59 @@ func TestAnOwnerThatWasFrozenShortensNoCoolingOff(t *testing.T) {
 	owner.skewClock(-frozenFor)
 	owner.resume()
 
-	rise, soonest := storyLimit("rise", schema.StakeLimit, 200), s.c.wallAt(s.c.now+coolingOff)
-	s.c.client.call(owner, rise, nil)
-	s.play("run 20ms\nmend south-1\nrun 3s")
+	sentAt = s.c.wallAt(s.c.now)
+	s.c.client.call(owner, req, nil)
+	s.play("run 20ms\nmend south-1\nrun 1s")
 	owner.skewClock(0)
 	s.play("run 3s")
-	if a := s.answerAt("south-1", rise); a.Code != call.OK || a.Record.Unpack().Until < soonest {
-		t.Errorf("the rise is %s, and applies from %d, and not from %d", outcome(a), a.Record.Unpack().Until, soonest)
+	a := s.answerAt("south-1", req)
+	if a.Code != call.OK {
+		s.Fatalf("%s is %s", req.RequestID, outcome(a))
+	}
+	return a.Record.Unpack(), sentAt
+}
+
+// limitedStory has an account with a daily limit on its stakes, a few seconds before midnight. The market is in its shard.
+func limitedStory(t *testing.T, limit int64) (_ *story, bet schema.Request) {
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+1 funded")
+	s.c.midnightAt = s.c.now + 15*time.Second
+	for _, n := range s.c.nodes {
+		n.clock.start = s.c.wallAt(0)
+	}
+	s.play("run 2s\ndeposit first of 500 at south-1")
+	bet = schema.Request{Op: schema.Place, Key: schema.Key{Market: storyAccount, Account: storyAccount, RequestID: "b"}, Bet: evens}
+	s.answerAt("south-1", schema.Request{Op: schema.Create, Key: marketKey(bet.Market), Rules: schema.Rules{Selections: 2}})
+	s.answerAt("south-1", storyLimit("limit", schema.StakeLimit, limit))
+	return s, bet
+}
+
+func TestAnOwnerThatWasFrozenShortensNoCoolingOff(t *testing.T) {
+	s, _ := limitedStory(t, 100)
+	rec, sentAt := s.wakeFrozenOwner(storyLimit("rise", schema.StakeLimit, 200))
+	if soonest := sentAt + schema.Micros(coolingOff.Microseconds()); rec.Until < soonest {
+		t.Errorf("the rise applies from %d, and not from %d", rec.Until, soonest)
+	}
+}
+
+func TestAnOwnerThatWasFrozenRejectsNoBetByYesterdaysCount(t *testing.T) {
+	s, bet := limitedStory(t, evens.Stake)
+	s.answerAt("south-1", bet)
+	bet.RequestID = "todays"
+	if rec, _ := s.wakeFrozenOwner(bet); rec.Outcome != schema.Accepted {
+		t.Errorf("got %+v", *rec)
+	}
+}
+
+func TestAnOwnerThatWasFrozenCountsNoBetInYesterday(t *testing.T) {
+	if knownissue.StillFails(t, "a-frozen-owner-counts-a-bet-in-yesterday", `both of the day's bets are accepted`) {
+		return
+	}
+	s, bet := limitedStory(t, evens.Stake)
+	first, _ := s.wakeFrozenOwner(bet)
+	bet.RequestID = "second"
+	second := s.answerAt("south-1", bet).Record.Unpack()
+	if first.Outcome == schema.Accepted && second.Outcome == schema.Accepted {
+		t.Error("both of the day's bets are accepted, under a limit that has room for one")
 	}
 }
