@@ -3055,7 +3055,7 @@ definitions:
         format: int64
         description: |-
           How many items the stream may have unanswered from now on, if it has set wants_credits.
-          A client that sends more gets resource_exhausted for those that the node has no credit for.
+          A client that sends more gets resource_exhausted for those that the node's line has no room for.
       silentShards:
         type: array
         items:

@@ -1,6 +1,6 @@
 # Rests, and what else ended the big day's collapse
 
-2027-01-08. This stands.
+2027-01-08. Rests stand, but [their periods](periods-of-turns.md) are now chosen otherwise. [The line](the-line.md) has replaced the pushback and the shedding.
 
 - **Decision:** a busy node whose loop has to wait for a core takes turns only on the beat, and then on every other beat. Refused writes are asked back no faster than they can be taken.
 - **The number:** the big day's worst 10 s have a p99.9 of 8.8 s, where they had 77. A backlog is gone 2 to 8 s after its burst. At scale 0.5 the loss in a burst has 559 ms, where 0.4 had 2.2 s.
