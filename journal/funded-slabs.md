@@ -26,6 +26,22 @@ We had taken the copies of 400 bytes for the cost. They were about a twentieth o
 
 The four changes were not timed one by one. A `Transfer` fell from about 400 bytes to 136.
 
+## Fewer seals and looks
+`drill peak --funded --not-after 5s --accounts 200000 --markets 20000 --duration 5s` at `a72402d0`, in turn on another VM, with no profiler. We changed only `maxPrompts`, and whether a node is ever `hurried`, as relayed debits make it.
+The host stole 3.3% from the first run of the first row, and 1.6% from that of the second.
+
+| Prompted seals in a beat; looks | CPU µs a bet | p50, ms | p99.9, ms |
+| --- | --- | --- | --- |
+| **3; 4, as it is** | 125, 105, 104 | 103, 95, 95 | 214, 131, 189 |
+| 1; 4 | 115, 102, 97 | 100, 97, 96 | 167, 135, 134 |
+| 0; 4 | 113, 103, 98 | 99, 97, 96 | 160, 145, 140 |
+| 3; fewer | 108, 105, 101 | 96, 95, 94 | 167, 141, 135 |
+| 1; fewer | 103, 99, 96 | 98, 97, 96 | 141, 142, 133 |
+| 0; fewer | 103, 100, 97 | 97, 96, 95 | 135, 132, 131 |
+
+One prompt saves about 5% of the CPU, and costs 1 to 2 ms at the median. None is kept: both rules are there for plain bets, which we did not time with them.
+The median is 8 ms over that of `f3baf5de` on its VM. We have not found whether the machine or the code did that.
+
 ## Not built
 | Option | Why not |
 | --- | --- |
