@@ -21,7 +21,8 @@ A forward's reading has no round trip to bound its delay. It is allowed that of 
 | --- | --- |
 | **Ask as the bet arrives, and keep that moment through its debit or an election** | Built. It replaced a flag on each call, and a separate rule for elections |
 | **The forward has its sender's reading, and the owner asks its neighbour** | Built, in protocol 14. The neighbour's answer prompts the seal, in place of the forward |
-| The sender asks its own neighbour, and forwards both readings | Not built. The wait is as long, but 2+2+3 needs both neighbours, so there a forwarded bet still pays the round trip |
+| The sender asks its own neighbour, and forwards both readings | Not built. The owner's question would come after the sender's, and not beside it |
+| **Beside three witnesses, the sender's neighbour seconds the forward,** straight to the owner | Built. That majority needs both neighbours, and the big day has it. In the simulator a forwarded bet there now takes 41 ms, where it paid the round trip |
 | A debit's answer carries readings | Not built. The account's shard has other voters, and the owner's own question comes back no later |
 | Ask every peer in every turn | Not built. A frame costs more than a beat's bets do. A busy node's questions go with its entries, and a calm one asks at most every 2.5 ms |
 

@@ -2,7 +2,7 @@
  * The readings of the clocks on which an owner may judge a deadline. It mirrors core/service/deadlines.go.
  *
  * A bet enters at the owner, or at a replica that forwards it with a reading of its own clock. It may then wait for anything,
- * such as its debit or an election, and keeps the moment of its arrival. Any minority of the machines may freeze, together or
+ * such as its debit or an election, and keeps the moment of its arrival. The sender may have its neighbour second it, with a reading. Any minority of the machines may freeze, together or
  * apart, which stops their clocks. Every message may take any time. The tolerance is zero.
  */
 
@@ -11,6 +11,7 @@
 
 #define OWNER     0
 #define SENDER    2
+#define SECONDER  3
 #define NOT_AFTER 1
 #define END       3
 #define NEVER     255
@@ -19,6 +20,7 @@ byte time, clock[VOTERS];
 byte faulty;                     /* Those that have ever been frozen. */
 byte enteredAt = NEVER;          /* By the true time. */
 byte forwardedAt = NEVER;        /* The reading that goes with the bet. */
+byte secondedAt = NEVER, secondedBy; /* The neighbour's reading, and the neighbour if that agreed. */
 byte awake;                      /* The owner's Time.Awake, which the next two are by. */
 byte arrivedAt = NEVER, askedAt = NEVER;
 byte seenBy, agreeing;           /* Who agreed by the forward, and who by an answer. */
@@ -65,6 +67,21 @@ inline takeForward() {
 #endif
 }
 
+#ifdef NO_SECOND_AFTER_THE_BET
+#define MAY_SECOND true
+#else
+#define MAY_SECOND (forwardedAt != NEVER)
+#endif
+
+inline takeSecond() {
+#ifdef NO_AGREEING_SECOND
+	secondedAt != NEVER ->
+#else
+	secondedAt != NEVER && secondedAt <= clock[OWNER] ->
+#endif
+	secondedBy = ONE(SECONDER)
+}
+
 inline answer(i) {
 	i != OWNER && askedAt != NEVER && answering == NEVER && !HAS(agreeing, i) ->
 	answering = i;
@@ -88,7 +105,7 @@ inline takeAnswer() {
 #ifdef NO_MAJORITY
 #define CHECKED (seenBy != 0)
 #else
-#define CHECKED MAJORITY(ONE(OWNER) | seenBy | READ_SINCE)
+#define CHECKED MAJORITY(ONE(OWNER) | seenBy | (seenBy != 0 -> secondedBy : 0) | READ_SINCE)
 #endif
 
 inline accept() {
@@ -107,6 +124,8 @@ end:
 	either(enteredAt != NEVER && arrivedAt == NEVER -> arrive())
 	either(MAY_READ && forwardedAt == NEVER -> forwardedAt = clock[SENDER]; printf("the sender reads %d\n", forwardedAt))
 	either(takeForward())
+	either(MAY_SECOND && secondedAt == NEVER -> secondedAt = clock[SECONDER]; printf("the neighbour reads %d\n", secondedAt))
+	either(takeSecond())
 	either(askedAt == NEVER -> askedAt = awake; printf("the owner asks for the time\n"))
 	any_voter(answer)
 	either(takeAnswer())

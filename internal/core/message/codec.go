@@ -26,6 +26,8 @@ const (
 	kindRefusal
 	kindDatedForward
 	kindOfferedVote
+	kindSecondWanted
+	kindSecond
 )
 
 var newBody = [...]func() Body{
@@ -40,6 +42,8 @@ var newBody = [...]func() Body{
 	kindForward:      func() Body { return new(Forward) },
 	kindDatedForward: func() Body { return new(Forward) },
 	kindRefusal:      func() Body { return new(Refusal) },
+	kindSecondWanted: func() Body { return new(SecondWanted) },
+	kindSecond:       func() Body { return new(Second) },
 }
 
 // plainBody is any body but a Forward. It can be read from its bytes alone.
@@ -61,7 +65,7 @@ func ReadMessage(r *wire.Reader, classOf Classifier) Message {
 	m.Body = newBody[kind]()
 	if forward, ok := m.Body.(*Forward); ok {
 		if kind == kindDatedForward {
-			forward.SentAt = schema.Micros(r.Word())
+			forward.SentAt, forward.Serial = schema.Micros(r.Word()), r.Word()
 		}
 		forward.read(r, classOf)
 	} else {
@@ -241,7 +245,7 @@ func (m *Forward) kind() byte {
 
 func (m *Forward) append(b []byte) []byte {
 	if m.SentAt != 0 {
-		b = wire.Word(b, uint64(m.SentAt))
+		b = wire.Word(wire.Word(b, uint64(m.SentAt)), m.Serial)
 	}
 	b = wire.Uint(wire.Uint(b, m.Applied), m.Len())
 	for _, slab := range m.Slabs {
@@ -275,6 +279,22 @@ func (m *Forward) read(r *wire.Reader, classOf Classifier) {
 		starts = append(starts, uint32(start))
 	}
 	endSlab(len(data) - r.Len())
+}
+
+func (*SecondWanted) kind() byte { return kindSecondWanted }
+
+func (m *SecondWanted) append(b []byte) []byte { return wire.Word(b, m.Serial) }
+
+func (m *SecondWanted) read(r *wire.Reader) { m.Serial = r.Word() }
+
+func (*Second) kind() byte { return kindSecond }
+
+func (m *Second) append(b []byte) []byte {
+	return wire.Word(wire.Word(wire.Uint(b, m.Of), m.Serial), uint64(m.Wall))
+}
+
+func (m *Second) read(r *wire.Reader) {
+	m.Of, m.Serial, m.Wall = quorum.ReadNode(r), r.Word(), schema.Micros(r.Word())
 }
 
 func (*Refusal) kind() byte { return kindRefusal }

@@ -165,9 +165,20 @@ type Forward struct {
 	Applied uint64       // The sender had applied this much, and found none of their keys.
 	// SentAt is the sender's wall clock, as it read it after it had all of the requests. It is zero if none has a notAfter.
 	SentAt schema.Micros
+	Serial uint64 // It goes with SentAt, and rises by one for each. A boot begins at a random one.
 }
 
-// DatedFrom is the first protocol in which a Forward may have a SentAt.
+// SecondWanted asks the sender's neighbour to second the Forward with a serial. It is sent with that.
+type SecondWanted struct{ Serial uint64 }
+
+// Second tells the owner the neighbour's wall clock, as it read it after it was asked.
+type Second struct {
+	Of     topology.NodeID
+	Serial uint64
+	Wall   schema.Micros
+}
+
+// DatedFrom is the first protocol in which a Forward may have a SentAt, and be seconded.
 const DatedFrom protocol.Version = 14
 
 // Len returns the number of requests.

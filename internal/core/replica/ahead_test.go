@@ -64,7 +64,7 @@ func TestOnlyAMajoritysReadingsSinceTheBidVouchForTheBetsThatWaited(t *testing.T
 			r.node(n).Clock, r.node(n).ClockAt = lease.ReadWallClock(n, r.now.Wall.SinceUnixEpoch(), r.now.Mono, 0), r.now.Mono
 			r.node(n).ClockAfter = after
 		}
-		return r.View().ClockCheckedAfter(0) >= bidAt.Awake
+		return r.View().ClockCheckedAfter([2]topology.NodeID{}) >= bidAt.Awake
 	}
 	r.want("by earlier readings", read(bidAt.Awake-1, five...), false)
 	r.want("by a minority's", read(bidAt.Awake, south2), false)

@@ -421,12 +421,12 @@ func (g *group) decisionTime() (now schema.Micros, agreed bool) {
 }
 
 // clockCheckedAfter returns the latest moment, by Time.Awake, such that readings taken after it
-// make a majority that agrees with this node's wall clock. seenBy, unless it is zero, needs none.
-func (g *group) clockCheckedAfter(seenBy topology.NodeID) lease.Instant {
+// make a majority that agrees with this node's wall clock. Those in seenBy need none.
+func (g *group) clockCheckedAfter(seenBy [2]topology.NodeID) lease.Instant {
 	clocks := g.wallClocks(g.cfg.Lease)
 	return quorum.Agreed(g.members, func(n topology.NodeID) lease.Instant {
 		switch {
-		case n == g.cfg.Self, n == seenBy:
+		case n == g.cfg.Self, n == seenBy[0], n == seenBy[1]:
 			return g.now.Awake
 		case clocks.Agree(g.cfg.Self, n):
 			return g.node(n).ClockAfter

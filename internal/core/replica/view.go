@@ -149,8 +149,23 @@ func (v View) WidePathAcross() bool {
 }
 
 // ClockCheckedAfter is for a bet with a notAfter. See group.clockCheckedAfter.
-func (v View) ClockCheckedAfter(seenBy topology.NodeID) lease.Instant {
+func (v View) ClockCheckedAfter(seenBy [2]topology.NodeID) lease.Instant {
 	return v.group.clockCheckedAfter(seenBy)
+}
+
+// Seconder returns the neighbour whose clock an owner in the other region needs too, beside this
+// replica's and those of its own region, to make a majority. It is zero if it needs none, or none is prompt.
+func (v View) Seconder(owner topology.NodeID) topology.NodeID {
+	self, members := v.cfg.Self, v.group.members
+	if owner.Site() != self.Site().Other() || members.Majority(func(n topology.NodeID) bool { return n == self || n.Site() == owner.Site() }) {
+		return 0
+	}
+	for _, n := range members.Voters {
+		if n != self && n.Site() == self.Site() && v.group.node(n).Prompt() {
+			return n
+		}
+	}
+	return 0
 }
 
 // ClockAgrees is for the reading that comes with forwarded bets. See group.clockAgrees.

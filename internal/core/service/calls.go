@@ -106,7 +106,8 @@ type replicaView interface {
 	CutOff() bool
 	WhyWaiting() string
 	Send(to topology.NodeID, body message.Body)
-	ClockCheckedAfter(seenBy topology.NodeID) lease.Instant
+	ClockCheckedAfter(seenBy [2]topology.NodeID) lease.Instant
+	Seconder(owner topology.NodeID) topology.NodeID
 	WallTime() schema.Micros
 }
 

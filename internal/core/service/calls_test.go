@@ -51,32 +51,33 @@ func newCallsRig(t *testing.T) *callsRig {
 	return r
 }
 
-func (r *callsRig) Cached(uint64) (topology.Epoch, []byte, bool)    { return 0, nil, false }
-func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error)   { return 1, r.batches[i-1], nil }
-func (r *callsRig) deciding() bool                                  { return r.owner == 0 && !r.lapsed }
-func (r *callsRig) inFlight() int                                   { return r.draft.InFlight() }
-func (r *callsRig) ForwardTo() topology.NodeID                      { return r.owner }
-func (r *callsRig) gathering() bool                                 { return r.gathers }
-func (r *callsRig) OwnerAlive() bool                                { return !r.ownerless }
-func (r *callsRig) CutOff() bool                                    { return false }
-func (r *callsRig) leadership() (*lease.Lease, uint64)              { return r.lease, uint64(len(r.batches)) }
-func (r *callsRig) DurableIn(uint64) topology.Sites                 { return topology.BothRegions }
-func (r *callsRig) reading() *call.Reading                          { return &call.Reading{Epoch: r.appliedEpoch} }
-func (r *callsRig) revoked(*schema.Request) bool                    { return false }
-func (r *callsRig) needsClockCheck(*schema.Request) bool            { return false }
-func (r *callsRig) mayCheckClock() bool                             { return false }
-func (r *callsRig) WallTime() schema.Micros                         { return 0 }
-func (r *callsRig) wall() schema.Micros                             { return 1 }
-func (r *callsRig) ClockCheckedAfter(topology.NodeID) lease.Instant { return 0 }
-func (r *callsRig) awake() lease.Instant                            { return r.now }
-func (r *callsRig) stamp() schema.Stamp                             { return schema.Stamp{} }
-func (r *callsRig) shardOf(string) topology.ShardID                 { return 0 }
-func (r *callsRig) mustWait(*schema.Request) bool                   { return false }
-func (r *callsRig) whyFull() *Refusal                               { return nil }
-func (r *callsRig) worthSendingAhead(string) bool                   { return false }
-func (r *callsRig) staysHere(*schema.Request) bool                  { return false }
-func (r *callsRig) WhyWaiting() string                              { return "waiting" }
-func (r *callsRig) Send(_ topology.NodeID, body message.Body)       { r.sent = append(r.sent, body) }
+func (r *callsRig) Cached(uint64) (topology.Epoch, []byte, bool)       { return 0, nil, false }
+func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error)      { return 1, r.batches[i-1], nil }
+func (r *callsRig) deciding() bool                                     { return r.owner == 0 && !r.lapsed }
+func (r *callsRig) inFlight() int                                      { return r.draft.InFlight() }
+func (r *callsRig) ForwardTo() topology.NodeID                         { return r.owner }
+func (r *callsRig) gathering() bool                                    { return r.gathers }
+func (r *callsRig) OwnerAlive() bool                                   { return !r.ownerless }
+func (r *callsRig) CutOff() bool                                       { return false }
+func (r *callsRig) leadership() (*lease.Lease, uint64)                 { return r.lease, uint64(len(r.batches)) }
+func (r *callsRig) DurableIn(uint64) topology.Sites                    { return topology.BothRegions }
+func (r *callsRig) reading() *call.Reading                             { return &call.Reading{Epoch: r.appliedEpoch} }
+func (r *callsRig) revoked(*schema.Request) bool                       { return false }
+func (r *callsRig) needsClockCheck(*schema.Request) bool               { return false }
+func (r *callsRig) mayCheckClock() bool                                { return false }
+func (r *callsRig) WallTime() schema.Micros                            { return 0 }
+func (r *callsRig) wall() schema.Micros                                { return 1 }
+func (r *callsRig) ClockCheckedAfter([2]topology.NodeID) lease.Instant { return 0 }
+func (r *callsRig) Seconder(topology.NodeID) topology.NodeID           { return 0 }
+func (r *callsRig) awake() lease.Instant                               { return r.now }
+func (r *callsRig) stamp() schema.Stamp                                { return schema.Stamp{} }
+func (r *callsRig) shardOf(string) topology.ShardID                    { return 0 }
+func (r *callsRig) mustWait(*schema.Request) bool                      { return false }
+func (r *callsRig) whyFull() *Refusal                                  { return nil }
+func (r *callsRig) worthSendingAhead(string) bool                      { return false }
+func (r *callsRig) staysHere(*schema.Request) bool                     { return false }
+func (r *callsRig) WhyWaiting() string                                 { return "waiting" }
+func (r *callsRig) Send(_ topology.NodeID, body message.Body)          { r.sent = append(r.sent, body) }
 func (r *callsRig) decide(req *schema.Request, _ topology.NodeID) *Refusal {
 	if r.draft.Decide(req, 1) {
 		r.decided = append(r.decided, req.RequestID)
@@ -524,7 +525,9 @@ func TestANewLedgerDropsTheCallsThatWait(t *testing.T) {
 }
 
 // submit queues a slab of one call.
-func (r *callsRig) submit(c *call.Call, from topology.NodeID) { r.calls.submit(SlabOf(c), from, 0) }
+func (r *callsRig) submit(c *call.Call, from topology.NodeID) {
+	r.calls.submit(SlabOf(c), from, arrival{})
+}
 
 // queuedOf returns a call as a replica would have it on its arrival at a time.
 func queuedOf(c call.Call, since lease.Instant) *queued {
@@ -565,5 +568,18 @@ func TestAForwardIsDatedOnlyForADeadlineAndOnceEveryNodeCanReadThat(t *testing.T
 		req.NotAfter = c.notAfter
 		r.ask(req)
 		r.want(r.sent[0].(*message.Forward).SentAt, c.sentAt)
+	}
+}
+
+func TestASecondCoversOnlyItsSendersForwardsUpToItsOwn(t *testing.T) {
+	var s seconded
+	s.take(north, &message.Second{Of: south, Serial: 1})
+	for a, want := range map[arrival]bool{
+		{seenBy: south, serial: 1}: true, {seenBy: south, serial: 1<<64 - 1}: true,
+		{seenBy: south, serial: 2}: false, {seenBy: south, serial: 1 << 40}: false, {seenBy: north, serial: 1}: false, {serial: 1}: false,
+	} {
+		if s.covers(a) != want {
+			t.Errorf("that it covers %+v is %v", a, !want)
+		}
 	}
 }

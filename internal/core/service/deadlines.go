@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/message"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -22,6 +23,7 @@ import (
 //   - A call keeps the moment of its arrival. So the readings that come while it waits for its debit, or for an election, count.
 //   - A replica that forwards a bet reads its own clock as it does. If it is in the other
 //     region, the rest of a majority is the owner's neighbour, which is a fraction of a millisecond away.
+//   - Beside three witnesses that is one too few. So the replica also has its own neighbour second the forward, with a reading.
 //
 // A debit only keeps its bet's notAfter. It is judged once, where the bet is placed.
 //
@@ -46,6 +48,40 @@ type arrival struct {
 	at lease.Instant // The call was at this replica by then, by Time.Awake.
 	// seenBy, unless it is zero, forwarded the call with a reading that agreed with this replica's clock.
 	seenBy topology.NodeID
+	serial uint64 // Of that forward.
+}
+
+// isNoLater compares two of a replica's serials. Another boot's are far from either.
+func isNoLater(serial, than uint64) bool { return than-serial < 1<<20 }
+
+// seconded is the newest Second that agreed with the owner's clock. It was read after every call in its forward, or an earlier one, had reached the cluster.
+type seconded struct {
+	of, by  topology.NodeID
+	serial  uint64
+	checked arrival // As a timedLane's, for the calls that it covers.
+}
+
+func (s *seconded) covers(a arrival) bool {
+	return a.seenBy != 0 && a.seenBy == s.of && isNoLater(a.serial, s.serial)
+}
+
+func (s *seconded) take(from topology.NodeID, m *message.Second) {
+	if s.of != m.Of || s.by != from {
+		*s = seconded{of: m.Of, by: from}
+	}
+	s.serial = m.Serial
+}
+
+func (sv *Service) onSecondWanted(from topology.NodeID, m *message.SecondWanted) {
+	if owner := sv.replica.ForwardTo(); owner != 0 {
+		sv.replica.Send(owner, &message.Second{Of: from, Serial: m.Serial, Wall: sv.now.Wall})
+	}
+}
+
+func (sv *Service) onSecond(from topology.NodeID, m *message.Second) {
+	if sv.replica.ClockAgrees(from, m.Wall) {
+		sv.calls.timedBets.seconded.take(from, m)
+	}
 }
 
 // ClocksWanted says which questions for the time would help the bets at an owner: those that are
@@ -60,6 +96,7 @@ type timedBets struct {
 	unseen, seen timedLane // By whether their arrivals have a seenBy. Those that do have the shorter wait.
 	count        int
 	wanted       ClocksWanted
+	seconded     seconded
 }
 
 type timedLane struct {
@@ -77,9 +114,12 @@ func (t *timedBets) laneFor(a arrival) *timedLane {
 
 // checked reports whether a majority has agreed with the replica's clock since an arrival.
 func (t *timedBets) checked(c *calls, a arrival) bool {
-	latest := &t.laneFor(a).checked
+	latest, seenBy := &t.laneFor(a).checked, [2]topology.NodeID{a.seenBy}
+	if t.seconded.covers(a) {
+		latest, seenBy[1] = &t.seconded.checked, t.seconded.by
+	}
 	if latest.seenBy != a.seenBy || latest.at < a.at {
-		*latest = arrival{c.replica.ClockCheckedAfter(a.seenBy), a.seenBy}
+		*latest = arrival{at: c.replica.ClockCheckedAfter(seenBy), seenBy: a.seenBy}
 	}
 	return a.at != 0 && a.at <= latest.at
 }

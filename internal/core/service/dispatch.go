@@ -56,11 +56,12 @@ func (c *calls) decideWaiting() {
 	}
 }
 
-// forwarder fills the next Forward. It is empty between turns.
+// forwarder fills the next Forward. It holds no request between turns.
 type forwarder struct {
-	slabs call.Sorter
-	count int
-	timed bool // Some bet has a notAfter.
+	slabs  call.Sorter
+	count  int
+	timed  bool   // Some bet has a notAfter.
+	serial uint64 // Of the last Forward that had one.
 }
 
 func (f *forwarder) sendWaiting(c *calls, owner topology.NodeID) {
@@ -84,7 +85,11 @@ func (f *forwarder) send(c *calls, owner topology.NodeID) {
 	}
 	m := &message.Forward{Slabs: f.slabs.Take(), Applied: c.ledger.Applied()}
 	if f.timed && speaks(c, message.DatedFrom) {
-		m.SentAt = c.host.wall()
+		f.serial++
+		m.SentAt, m.Serial = c.host.wall(), f.serial
+		if neighbor := c.replica.Seconder(owner); neighbor != 0 {
+			c.replica.Send(neighbor, &message.SecondWanted{Serial: m.Serial})
+		}
 	}
 	f.count, f.timed = 0, false
 	c.replica.Send(owner, m)

@@ -49,7 +49,7 @@ func (r *run) left() int { return r.slab.Len() - r.next }
 
 // takes reports whether another call may join the run.
 func (r *run) takes(label call.Label, from topology.NodeID, arrived arrival, now lease.Instant) bool {
-	cameAlike := r.from == from && r.arrival.seenBy == arrived.seenBy && r.since == now
+	cameAlike := r.from == from && r.arrival.seenBy == arrived.seenBy && r.arrival.serial == arrived.serial && r.since == now
 	return r.own && cameAlike && r.slab.Label == label && r.slab.Len() < call.MaxSlab
 }
 
@@ -142,9 +142,10 @@ func (c *calls) queued() (n int) {
 	return n
 }
 
-// submit takes a slab that has just arrived. from is as in queued, and seenBy as in arrival.
-func (c *calls) submit(slab *call.Slab, from, seenBy topology.NodeID) {
-	r := run{slab: slab, since: c.now, from: from, arrival: arrival{c.host.awake(), seenBy}}
+// submit takes a slab that has just arrived. from is as in queued, and seen is its arrival but for the moment.
+func (c *calls) submit(slab *call.Slab, from topology.NodeID, seen arrival) {
+	seen.at = c.host.awake()
+	r := run{slab: slab, since: c.now, from: from, arrival: seen}
 	if slab.Timed && c.host.mayCheckClock() {
 		c.timedBets.submit(c, r)
 	} else {

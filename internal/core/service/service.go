@@ -81,6 +81,7 @@ func New(r *replica.Replica) *Service {
 	view := r.View()
 	sv := &Service{replica: view, cfg: view.Config(), out: view.Effects(), ledger: view.Ledger()}
 	sv.calls = newCalls(sv.cfg.Self, sv.cfg.Shard, view, sv, sv.ledger, view.StoredLog(), sv.out)
+	sv.calls.forwarder.serial = sv.cfg.Seed
 	sv.calls.inForce = sv.cfg.Protocol
 	sv.asked.kind = askedErrands
 	r.Listen(listener{sv})
@@ -166,7 +167,7 @@ func (sv *Service) Submit(slab *call.Slab) {
 	case sv.beforeOpening() || sv.replica.Lapsed() && slab.Reach == call.InRegion:
 		arrived.each(sv.screen)
 	default:
-		sv.calls.submit(slab, 0, 0)
+		sv.calls.submit(slab, 0, arrival{})
 	}
 }
 
@@ -192,12 +193,12 @@ func (sv *Service) onForward(from topology.NodeID, m *message.Forward) {
 		// would delay new bets. The sender forwards again any that are still unanswered.
 		return
 	}
-	var seenBy topology.NodeID
+	var seen arrival
 	if m.SentAt != 0 && sv.replica.ClockAgrees(from, m.SentAt) {
-		seenBy = from
+		seen = arrival{seenBy: from, serial: m.Serial}
 	}
 	for _, slab := range m.Slabs {
-		sv.calls.submit(slab, from, seenBy)
+		sv.calls.submit(slab, from, seen)
 	}
 	sv.tenure.ExpectCalls(from)
 }

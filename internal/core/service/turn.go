@@ -15,6 +15,10 @@ func (sv *Service) Receive(from topology.NodeID, body message.Body) {
 	switch body := body.(type) {
 	case *message.Forward:
 		sv.onForward(from, body)
+	case *message.SecondWanted:
+		sv.onSecondWanted(from, body)
+	case *message.Second:
+		sv.onSecond(from, body)
 	case *Refusal:
 		sv.calls.onRefusal(body)
 	}

@@ -39,7 +39,8 @@ var (
 		&Append{Prev: at(1, 2).Point, Entries: []shardlog.Entry{{Point: at(2, 3).Point, Data: []byte("x")}}, Cursors: someCursors},
 		&Ack{Index: 2, Base: at(1, 1).Point, Rejected: true, Hint: at(2, 3).Point},
 		forwardOf(5, schema.Request{Op: schema.Resolve, Key: someKey}),
-		&Forward{Slabs: forwardOf(0, schema.Request{Op: schema.Resolve, Key: someKey}).Slabs, SentAt: 1 << 50},
+		&Forward{Slabs: forwardOf(0, schema.Request{Op: schema.Resolve, Key: someKey}).Slabs, SentAt: 1 << 50, Serial: 1 << 63},
+		&message.SecondWanted{Serial: 1 << 63}, &Second{Of: someNodes[1], Serial: 7, Wall: 1 << 50},
 		&Refusal{Code: call.Overloaded, Keys: []schema.Key{someKey}, Detail: "full"},
 		&Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Keys: []schema.Key{someKey}, Detail: "later"},
 	}

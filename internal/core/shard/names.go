@@ -50,6 +50,7 @@ type (
 	Append      = message.Append
 	Ack         = message.Ack
 	Forward     = message.Forward
+	Second      = message.Second
 	Refusal     = message.Refusal
 )
 

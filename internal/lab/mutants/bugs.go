@@ -23,6 +23,7 @@ func loss(name string) tests {
 var caughtBy = map[string]tests{
 	"Take a funded payout's word for the plain escrow":       {"core/ledger", "RebuiltDraw"},
 	"Take a forward's reading of the clock for a majority's": {"lab/sim", "TestTwoFrozenVoters"},
+	"Count a second's reading of the clock, whatever it is":  {"lab/sim", "TestTwoFrozenVoters"},
 	"Count a forward's reading of the clock, whatever it is": {"lab/sim", "TestTwoFrozenVoters"},
 
 	"Votes: keep an early bid after word from the owner": {"core/replica", "TestWhenVotesForAnEarlyBid"},
@@ -180,6 +181,11 @@ var plainBugs = []bug{
 		"Count a forward's reading of the clock, whatever it is", "core/service/service.go",
 		"m.SentAt != 0 && sv.replica.ClockAgrees(from, m.SentAt)",
 		"m.SentAt != 0",
+	},
+	{
+		"Count a second's reading of the clock, whatever it is", "core/service/deadlines.go",
+		"if sv.replica.ClockAgrees(from, m.Wall) {",
+		"if true {",
 	},
 	{
 		"Answer before sync: acknowledge unsynced entries", "core/replica/follower.go",

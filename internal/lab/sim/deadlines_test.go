@@ -94,7 +94,7 @@ func (s *story) medianWait(name, account, at string) time.Duration {
 func TestADeadlineCostsARoundTripOnlyIfTheBetWaitsForNothingElse(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 35 * ms
-	for layout, slack := range map[string]time.Duration{"1+1+1": 3 * ms, "2+2+1": 3 * ms, "2+2+1 busy": 3 * node.ShortBeat} {
+	for layout, slack := range map[string]time.Duration{"1+1+1": 3 * ms, "2+2+1": 3 * ms, "2+2+1 busy": 3 * node.ShortBeat, "2+2+3": 4 * ms, "2+2+3 busy": 3 * node.ShortBeat} {
 		s := &story{T: t, lease: config.DefaultLease}
 		s.play("cluster " + layout + " funded\ndeposit d of 1000000 at south-1\nrun 2s")
 		for _, c := range []struct {
@@ -115,18 +115,20 @@ func TestADeadlineCostsARoundTripOnlyIfTheBetWaitsForNothingElse(t *testing.T) {
 	}
 }
 
-// The owner is frozen with one other voter, as if they shared a host. The witness is dead, so nobody takes over. Those two agree
-// when they wake, and the owner's old readings of the rest agree too. So only a third voter's new reading can show the truth.
+// The owner is frozen with as many other voters as are no majority, as if they shared a host. The witness is dead, so nobody takes over. Those agree
+// when they wake, and the owner's old readings of the rest agree too. So only one more voter's new reading can show the truth.
 func TestTwoFrozenVotersLetNoForwardedBetPassItsDeadline(t *testing.T) {
 	t.Parallel()
 	const frozenFor, lateBy = 8 * time.Second, 6 * time.Second
-	for _, c := range []struct{ alsoFrozen, unheard string }{
-		{"south-1", "north-2,south-2"}, // The sender's word is no majority,
-		{"south-1", "south-2"},         // the neighbour must agree,
-		{"north-2", "south-2"},         // and so must the sender.
+	for _, c := range []struct{ layout, alsoFrozen, unheard string }{
+		{"2+2+1", "south-1", "north-2,south-2"}, // The sender's word is no majority,
+		{"2+2+1", "south-1", "south-2"},         // the neighbour must agree,
+		{"2+2+1", "north-2", "south-2"},         // and so must the sender.
+		{"2+2+3", "north-2,south-1", "south-2"}, // Beside three witnesses it needs a second,
+		{"2+2+3", "north-2,south-1", "witness"}, // which must agree too.
 	} {
 		s := &story{T: t, lease: config.DefaultLease}
-		s.play("cluster 2+2+1\ncrash witness\nrun 1s")
+		s.play("cluster " + c.layout + "\ncrash witness\nrun 1s")
 		frozen := "north-1," + c.alsoFrozen
 		s.play("pause " + frozen + "\nfreeze " + frozen + "\ncut " + c.unheard + " from " + frozen)
 		s.c.runFor(frozenFor)
