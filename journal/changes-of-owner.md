@@ -88,5 +88,26 @@ Clients had gone on sending bets to the thin region, which dropped some. And for
 
 **Just after starving.** We could not make bets wait for 2 s there, in the simulator or on real processes at up to 33,000 bets a second. A starved region's paths are found narrow too, so that rationing may have been the cause.
 
+## On real processes
+`c8d31c11` against `b418422d`, alternated on a quiet 32-core machine, under the newer build's load. That pair differs in much else too, such as how a region catches up.
+Three drills ran at once, on 9 to 14 cores each, for 17 to 25 s at the peak. All but `region-loss` had 20,000 markets. Each figure is p99.9 in ms, from one run.
+
+| | Before | After |
+| --- | --- | --- |
+| `region-loss`: around the loss | 365, and two runs that did not finish their audit in our 48 s | 347\*, 343, 357 |
+| Its worst second | 390, 381, 367 | 364, 363, 374 |
+| The worst second of going home | 151, 140, 146 | 131, 103, 95 |
+| With `--not-after 5s`: around the loss | 470 | 372 |
+| `node-starve`: the worst 10 s | 338 | 316 |
+| `region-starve`, at 60,000 and at 100,000 a second | 952\*, 578 | 363, 372 |
+| `region-thin`, from 3 s after the fault | 7,791\* | 210 |
+| Around that fault | 7,791\* | 2,304 |
+| `return-in-burst`: outside the burst; around the second loss | 354\*; 353\*. Every shard went home in the burst | 335; 373. None did |
+
+\* The run was void. Every audit that finished passed.
+
+**`region-loss` misses its goal of 330.** The other shards serve 92 to 97 ms after they stand, where the roofline is 87. Those of one node, which we take for the hot market's, need 121 to 146: up to 30 ms more to be elected,
+and 20 more for their first release. We did not find out why. The election itself takes 35 to 40 ms, where it took 57 to 75.
+
 ## Decide again if
 The witness is so far away that 40 ms no longer covers the way to it, or bursts last for longer than 12 s.
