@@ -128,9 +128,13 @@ func TestTwoFrozenVotersLetNoForwardedBetPassItsDeadline(t *testing.T) {
 		{"2+2+3", "north-2,south-1", "witness"}, // which must agree too.
 	} {
 		s := &story{T: t, lease: config.DefaultLease}
-		s.play("cluster " + c.layout + "\ncrash witness\nrun 1s")
+		s.play("cluster " + c.layout)
+		if c.unheard != "witness" { // Otherwise its old readings are to agree.
+			s.play("crash witness")
+		}
+		s.play("run 1s")
 		frozen := "north-1," + c.alsoFrozen
-		s.play("pause " + frozen + "\nfreeze " + frozen + "\ncut " + c.unheard + " from " + frozen)
+		s.play("pause " + frozen + "\nfreeze " + frozen + "\ncut " + c.unheard + " from " + frozen + "\ncut witness from all")
 		s.c.runFor(frozenFor)
 		for _, n := range s.nodes(frozen) {
 			n.mendClock()
