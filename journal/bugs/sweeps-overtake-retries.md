@@ -10,10 +10,10 @@ An independent review of changed fault tests found it. Since [a narrow path lets
 After a stall of over 3 s, every open debit is due to be resolved. Those resolves are urgent, and took no turns with bets, so they got into the log while the retries were still being refused.
 
 ## Fix
-An owner refuses sweeps within 1 s of its election, or of refusing a bet for a backlog. That alone would withhold refunds for as long as an overload lasted, so a run of sweeps gives way once, for 2 s at most.
+An owner refuses sweeps within 2 s of its election, or of refusing a bet for a backlog. That alone would withhold refunds for as long as an overload lasted, so a run of sweeps gives way once, for 2 s at most.
 The time begins when the owner could first have taken a sweep, or the stall would use it up. A sweep that gives way is not overdue, and holds up no new bets.
 
-Over 40 dice the script now has 13 to 20 bets accepted: all 20 with 32 of them, and at least 19 with 36.
+Over 40 dice the script now has all 20 bets accepted with 39, and 19 with the other. While the owner gave way for only 1 s after its election, one deal in 60 had 8.
 
 ## Test
 The script, `TestRetriesOutrunTheSweepAfterAStall`, `TestASweepGivesWayToRetriesButNotToALastingOverload` and `TestSweepsThatGiveWayHoldUpNoNewBets`.

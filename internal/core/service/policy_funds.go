@@ -101,7 +101,7 @@ func paceSweep(sv *Service, req *schema.Request) *Refusal {
 	switch {
 	case sv.intake.closed != "" && sv.tenure.TooFarBehindForResolves():
 		return refuseAll(sv, req)
-	case now.Since(sv.tenure.CrowdAt()) >= crowdReturnsIn:
+	case now.Since(sv.tenure.CrowdAt()) >= sweepsYieldFor:
 		return nil
 	case run.yieldsUntil == 0:
 		run.yieldsUntil = now.Add(sweepsYieldFor)

@@ -35,7 +35,7 @@ func TestASweepGivesWayToRetriesButNotToALastingOverload(t *testing.T) {
 	r := newFundsRig(t)
 	r.wait(resolveAfter)
 	r.want("with no crowd", r.sweepTakes("a", 0), time.Duration(0))
-	r.want("after one refusal", r.sweepTakes("b", sweepEvery), crowdReturnsIn)
+	r.want("after one refusal", r.sweepTakes("b", sweepEvery), sweepsYieldFor)
 	r.wait(resolveAfter)
 	r.want("in a lasting overload", r.sweepTakes("c", time.Hour), sweepsYieldFor)
 	r.want("the next of that run", r.sweepTakes("d", time.Hour), time.Duration(0))

@@ -22,8 +22,6 @@ const (
 	lookupTrip = MaxWait / 4
 	// forwardAgainAfter is how soon calls are passed to the same owner again, in case they were lost.
 	forwardAgainAfter = replica.ForwardAgainAfter
-	// crowdReturnsIn is how soon the bets that were refused have been offered again.
-	crowdReturnsIn = replica.CrowdReturnsIn
 	// maxQueueDelay is the wait in a token's queue beyond which it takes no more reads, nor writes that have no owner.
 	maxQueueDelay = 300 * time.Millisecond
 	// retryHint is what an undecided answer advises.
@@ -36,8 +34,9 @@ const (
 	sweepEvery = forwardAgainAfter / 2
 	// resolveAfter is how long a debit may stay open before its bet is resolved. A client has had time to retry by then.
 	resolveAfter = 3 * time.Second
-	// sweepsYieldFor is the longest that those resolves give way to retries. An overload may last, and must withhold no refund.
-	sweepsYieldFor = 2 * crowdReturnsIn
+	// sweepsYieldFor is the longest that those resolves give way to retries. One may be held at another node
+	// for that long, while the paths to a new owner settle. An overload may last, and must withhold no refund.
+	sweepsYieldFor = MaxWait
 	// parkFor is how long a request may wait for its account's open debits. It outlasts a failover of their markets.
 	parkFor = MaxWait / 2
 	// debitAheadFor is how long bets are still debited for a market that has no owner. It too outlasts a failover.
