@@ -844,7 +844,7 @@ paths:
     post:
       summary: |-
         Deposit adds to an account, and opens it if need be. The money can be spent
-        as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit.
+        as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit, unless it only pays a debt.
       operationId: AccountService_Deposit
       responses:
         "200":
@@ -970,7 +970,7 @@ paths:
     post:
       summary: |-
         ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
-        a new withdrawal, it is decided while funds are on hold. It needs the role admin.
+        a new withdrawal, it is decided while funds are on hold, and may leave a debt if the account has had a payout reversed. It needs the role admin.
       operationId: AccountService_ResendWithdrawal
       responses:
         "200":
@@ -2042,8 +2042,8 @@ definitions:
           if it has one.'
       resent:
         type: boolean
-        description: 'For a deposit: it was sent again after a salvage or a restore,
-          and so was let past a limit or an exclusion.'
+        description: It was sent again after a salvage or a restore. So a deposit
+          was let past a limit or an exclusion, or a withdrawal left a debt.
       payoutRequestId:
         type: string
         description: 'For the reversal of a payout: that payout''s request id.'

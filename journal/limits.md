@@ -45,6 +45,9 @@ A rise states in its entry when it applies. So nodes with different settings can
 `books resend` sent deposits as any cashier does. A limit or an exclusion would now reject money that had already been taken, so it calls `ResendDeposit`, and the entry says when that made a difference.
 A new deposit to a limited account waits for the end of the hold, since its count may lack lost ones. Holding every deposit would also cover a limit that was itself lost, but would hang the command of `f1015449`.
 
+An independent check found three gaps in the first version. A resent change could loosen a limit that the customer had set since the loss, so no line now loosens one. A debtor who was excluded or at a limit could not pay.
+And a salvage could keep a reversal but lose the withdrawal that had spent its payout, which then could not be sent again.
+
 ## Reading by time
 
 A statement has an anchor at every 32nd position. A read bisects those, which for a million entries is 15 reads of the log, and then reads the gap. No index by time was needed.

@@ -98,7 +98,7 @@ func describeEntry(e *client.Entry) string {
 	case e.Until != nil:
 		return "exclude the account until " + e.Until.AsTime().Format(time.RFC3339)
 	case e.Resent:
-		return "resent deposit"
+		return "resent " + enumWords(e.Kind, "ENTRY_KIND_")
 	case e.Kind == pb.EntryKind_ENTRY_KIND_STATUS_CHANGE:
 		return accountVerbs[e.Status] + " the account"
 	case e.Kind == pb.EntryKind_ENTRY_KIND_RESOLVE:

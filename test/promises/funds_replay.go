@@ -92,7 +92,7 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 			c.judgeSpending(e, s)
 		}
 		if e.Kind == deposit {
-			c.judgeDeposit(e, inForce)
+			c.judgeDeposit(e, s, inForce)
 		}
 		s.money += gain(e)
 		switch {
@@ -121,9 +121,9 @@ func (c *booksChecker) isRefunded(e *pb.Entry) bool {
 	return next < len(all) && all[next].Kind == refund && !all[next].Rebuilt
 }
 
-// judgeDeposit takes the exclusions and freezes in force. Only an exclusion stops a deposit, unless that is resent after a loss.
-func (c *booksChecker) judgeDeposit(e *pb.Entry, inForce []*pb.Entry) {
-	if isExcluded := slices.ContainsFunc(inForce, func(stop *pb.Entry) bool { return stop.Status == excluded }); !isExcluded || e.Resent {
+// judgeDeposit takes the exclusions and freezes in force. Only an exclusion stops a deposit, unless that is resent after a loss, or only pays a debt.
+func (c *booksChecker) judgeDeposit(e *pb.Entry, before standing, inForce []*pb.Entry) {
+	if isExcluded := slices.ContainsFunc(inForce, func(stop *pb.Entry) bool { return stop.Status == excluded }); !isExcluded || e.Resent || before.money+e.Amount <= 0 {
 		c.expect("deposits-go-on", uint8(e.Outcome) == accepted, "{%v}", e)
 	} else {
 		c.expect("exclusion-holds", e.Reason == pb.Reason_REASON_ACCOUNT_FROZEN, "the account was excluded before {%v}", e)

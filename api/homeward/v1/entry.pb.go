@@ -325,7 +325,7 @@ type Entry struct {
 	Limit *LimitChange `protobuf:"bytes,27,opt,name=limit,proto3" json:"limit,omitempty"`
 	// For an exclusion: the time before which it cannot be ended, if it has one.
 	Until *timestamppb.Timestamp `protobuf:"bytes,28,opt,name=until,proto3" json:"until,omitempty"`
-	// For a deposit: it was sent again after a salvage or a restore, and so was let past a limit or an exclusion.
+	// It was sent again after a salvage or a restore. So a deposit was let past a limit or an exclusion, or a withdrawal left a debt.
 	Resent bool `protobuf:"varint,29,opt,name=resent,proto3" json:"resent,omitempty"`
 	// For the reversal of a payout: that payout's request id.
 	PayoutRequestId string `protobuf:"bytes,40,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`

@@ -51,7 +51,10 @@ func (g Guard) judge(a *draftedAccount, req *schema.Request, rec *schema.Record)
 	a.limits.advance(&a.account, rec.DecidedAt)
 	var against schema.Reason
 	switch {
+	case rec.Outcome == schema.Rejected && req.Op == schema.Withdraw && req.Resent && a.mayOwe(req.Amount):
+		rec.Outcome, rec.Reason, rec.Resent = schema.Accepted, 0, true
 	case rec.Outcome != schema.Accepted:
+	case req.Op == schema.Deposit && req.Amount <= -a.balance: // It only pays a debt, and so gives nothing to bet with.
 	case req.Op == schema.SetAccountLimit:
 		if rec.LimitTerms = req.LimitTerms; a.limits.raisedBy(req) {
 			rec.Until = rec.DecidedAt + schema.Micros(cmp.Or(g.draft.safeguards.CoolingOff, DefaultCoolingOff).Microseconds())
@@ -68,6 +71,12 @@ func (g Guard) judge(a *draftedAccount, req *schema.Request, rec *schema.Record)
 	default:
 		rec.Outcome, rec.Reason = schema.Rejected, against
 	}
+}
+
+// mayOwe reports whether a resent withdrawal may leave a debt. A loss can keep the reversal of a payout, and lose
+// the withdrawal that had spent it. The charge then comes first, and the customer owes the money all the same.
+func (a *account) mayOwe(amount int64) bool {
+	return a.charged && a.status != schema.Frozen && amount <= schema.MaxDeposit && a.balance > -mostUsed
 }
 
 // isExcluded sees an exclusion behind a freeze too.

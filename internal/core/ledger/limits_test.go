@@ -157,3 +157,38 @@ func TestTheFormatOfLimitsIsFixed(t *testing.T) {
 		t.Errorf("got %s for %x", got, r.log)
 	}
 }
+
+// chargeOf takes back a payout's credit.
+func chargeOf(id string, amount int64) schema.Request {
+	return schema.Request{
+		Op: schema.Credit, Key: anas(id).As(schema.KindCharge), BetRequestID: "p", Amount: amount,
+		Heard: schema.Verdict{Outcome: schema.Accepted, Stamp: northAt(1)},
+	}
+}
+
+func TestADebtCanAlwaysBePaidAndNoMore(t *testing.T) {
+	r := newReplica()
+	r.want(t, 0, setLimit("l", schema.DepositLimit, schema.Daily, 0), 1)
+	r.want(t, 0, chargeOf("c", 500), 1)
+	r.want(t, schema.AccountLimit, cashier(schema.Deposit, "more", 501), 1)
+	r.want(t, 0, cashier(schema.Deposit, "part", 200), 1)
+	r.want(t, 0, setAccount("self", schema.Excluded, 0), 1)
+	r.want(t, 0, cashier(schema.Deposit, "rest", 300), 1)
+	r.want(t, schema.AccountFrozen, cashier(schema.Deposit, "beyond", 1), 1)
+}
+
+func TestOnlyAResentWithdrawalAfterAChargeLeavesADebt(t *testing.T) {
+	r := newReplica()
+	resent := func(id string) schema.Request {
+		req := cashier(schema.Withdraw, id, 500)
+		req.Resent = true
+		return req
+	}
+	r.want(t, 0, cashier(schema.Deposit, "d", 400), 1)
+	r.want(t, schema.InsufficientFunds, resent("uncharged"), 1)
+	r.want(t, 0, chargeOf("c", 400), 1)
+	r.want(t, schema.InsufficientFunds, cashier(schema.Withdraw, "new", 500), 1)
+	if rec := r.want(t, 0, resent("lost"), 1); rec.Balance != -500 || !rec.Resent || r.Funds.CountDebtors() != 0 {
+		t.Errorf("got %+v, and %d debts that pass for lost money", rec, r.Funds.CountDebtors())
+	}
+}

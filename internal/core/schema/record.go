@@ -17,7 +17,7 @@ type Record struct {
 	Reason     Reason // Why it was rejected.
 	Rebuilt    bool   // Reconciling wrote it, from the other half of its transfer. See repair.go.
 	Op         Op     // Only on an entry of KindCashier: what was asked for, or Resolve.
-	Resent     bool   // A deposit was let past a limit or an exclusion: see Request.Resent.
+	Resent     bool   // A deposit was let past a limit or an exclusion, or a withdrawal left a debt: see Request.Resent.
 	LimitTerms        // Of a change of limit.
 	Bet        Bet    // Of a bet that was not aborted, or of its debit, which has the next three terms too.
 	Liability  int64  // What moved from the account to escrow. Zero except on an accepted bet.

@@ -18,7 +18,8 @@ type Request struct {
 	Heard Verdict // Debit, Credit, Settle, a funded Place or PayOut, and a sweep's Resolve. Only shards set it.
 
 	Rebuilt bool // See Record.Offer.
-	// Resent says that it was answered before a loss. A Withdraw then passes the hold, and a Deposit any limit or exclusion.
+	// Resent says that it was answered before a loss. A Deposit then passes any limit or exclusion.
+	// A Withdraw passes the hold, and may overdraw an account that has had a charge.
 	Resent bool
 
 	LimitTerms // SetAccountLimit.

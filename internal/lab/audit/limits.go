@@ -63,6 +63,11 @@ func (ls limits) passedBy(entry *history.Record) (passed, surely bool) {
 	return passed, surely
 }
 
+// paysOnlyADebt reports whether an entry is a deposit that leaves, or would have left, nothing to spend.
+func paysOnlyADebt(entry *history.Record) bool {
+	return entry.Line == history.Deposited && entry.Balance-moved(entry)+entry.Amount <= 0
+}
+
 // checkLimits judges an entry that the limits have reached, and returns the limits that it leaves.
 func (b *book) checkLimits(ls limits, entry *history.Record) limits {
 	if entry.Line == history.LimitChanged {
@@ -72,6 +77,9 @@ func (b *book) checkLimits(ls limits, entry *history.Record) limits {
 		return ls
 	}
 	passed, surely := ls.passedBy(entry)
+	if paysOnlyADebt(entry) {
+		passed, surely = false, false
+	}
 	why := func() string { return fmt.Sprintf("%s, when the account's limits were %+v", describe(entry), ls) }
 	if entry.Reason == accountLimit {
 		b.check(Limits, surely, why)
@@ -133,6 +141,9 @@ func (b *book) changeLimit(ls limits, entry *history.Record) limits {
 
 func (s state) againstDeposit(entry *history.Record) reasons {
 	excluded := s.hidden || s.inForce.count(func(o *stop) bool { return o.status == history.Excluded }) > 0
+	if s.funds+entry.Amount <= 0 { // It only pays a debt.
+		excluded, s.overLimit = false, false
+	}
 	if excluded && (s.safeguarded || entry.Outcome != history.Accepted) {
 		return 1 << accountFrozen
 	}

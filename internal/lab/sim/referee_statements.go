@@ -166,6 +166,7 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 	case spends && before.balance < p.Amount:
 		want, check = schema.InsufficientFunds, noOverdraft
 		ref.checkShortfall(p, before)
+	case p.Op == schema.Deposit && p.Amount <= -before.balance: // It only pays a debt.
 	case p.Op == schema.Deposit && before.stops.count(schema.Excluded) > 0:
 		want, check = schema.AccountFrozen, freezesHold
 	case ref.passesALimit(p):

@@ -6,7 +6,7 @@ ALTER TABLE entries
     ADD limit_amount bigint, -- Null if a limit_change lifts its limit.
     ADD applies_at timestamptz, -- When a rise's cooling-off ends.
     ADD until timestamptz, -- Of an exclusion.
-    ADD resent boolean; -- A deposit was let past a limit or an exclusion, after a loss.
+    ADD resent boolean; -- After a loss, a deposit was let past a limit or an exclusion, or a withdrawal left a debt.
 
 -- An earlier release knew these only by their numbers.
 UPDATE entries SET kind = 'limit_change' WHERE kind = '9';

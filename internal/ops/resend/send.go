@@ -1,19 +1,20 @@
 package resend
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
 )
@@ -125,36 +126,6 @@ func (s *sender) awaitDebits(ctx context.Context) error {
 
 func isFrozen(account string) error {
 	return fmt.Errorf("%s is frozen: end that with homeward account reopen, and add a freeze with a new request id if it should stay so", account)
-}
-
-// setLimits sends the changes of each limit one after another, with the strictest last. Nothing says which was
-// made last, and in any other order a rise that the customer had taken back could come into force.
-func (s *sender) setLimits(ctx context.Context) error {
-	changes := s.requests("limit")
-	amount := func(r client.Request) int64 {
-		if change := r.(client.LimitChange); !change.Lift {
-			return change.Amount
-		}
-		return math.MaxInt64
-	}
-	slices.SortStableFunc(changes, func(a, b client.Request) int { return cmp.Compare(amount(b), amount(a)) })
-	var rounds [][]client.Request
-	earlier := map[client.LimitChange]int{}
-	for _, request := range changes {
-		change := request.(client.LimitChange)
-		limit := client.LimitChange{Account: change.Account, Kind: change.Kind, Period: change.Period}
-		if earlier[limit] == len(rounds) {
-			rounds = append(rounds, nil)
-		}
-		rounds[earlier[limit]] = append(rounds[earlier[limit]], request)
-		earlier[limit]++
-	}
-	for _, round := range rounds {
-		if err := s.send(ctx, round); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // release sends those that ask for all that is left last, or they would take what the others need.
@@ -342,14 +313,50 @@ func (s *sender) checkAccounts(ctx context.Context, lost map[string][]client.Wit
 		for _, w := range lost[account] {
 			sum += min(w.Amount, math.MaxInt64-sum)
 		}
+		has := r.Account.GetBalance() - r.Account.GetDebt() + r.Account.GetHeld() // What is held is about to be refunded.
+		if has < sum && r.Account != nil {
+			reversed, err := s.reversedSinceTheLoss(ctx, account)
+			if has += reversed; err != nil {
+				return err
+			}
+		}
+		frozen, err := s.hasFreeze(ctx, account, r.Account)
 		switch first := lost[account][0].Key(); {
-		case r.Account.GetBalance()+r.Account.GetHeld() < sum: // What is held is about to be refunded.
+		case err != nil:
+			return err
+		case has < sum:
 			s.fault(first, fmt.Errorf("%s has %d, and its lost withdrawals come to %d: add a line for each deposit, payout, release and void that paid for them. "+
 				"Write the rest off with a deposit only if the file has them all, or the account gets that money twice",
 				account, r.Account.GetBalance()-r.Account.GetDebt(), sum))
-		case r.Account.Status == client.AccountFrozen:
+		case frozen:
 			s.fault(first, isFrozen(account))
 		}
 		return nil
 	})
+}
+
+// reversalsSince is the first protocol that has them.
+const reversalsSince = 14
+
+// reversedSinceTheLoss adds up the reversals that have reached an account after all that survived. A lost withdrawal may have come before them.
+func (s *sender) reversedSinceTheLoss(ctx context.Context, account string) (sum int64, _ error) {
+	status, err := s.client.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if status.GetProtocol().GetInForce() < reversalsSince {
+		return 0, nil
+	}
+	lastKept := status.GetGeneration().GetNewestKept().AsTime()
+	for read := (client.AccountRead{Account: account, Since: lastKept.Add(time.Microsecond), Limit: schema.MaxPage}); ; {
+		page, err := s.client.ReadAccount(ctx, read)
+		if err != nil || len(page.Entries) == 0 {
+			return sum, err
+		}
+		for _, e := range page.Entries {
+			if read.After = e.Position; e.RecordKind == client.KindReversal && e.Kind == pb.EntryKind_ENTRY_KIND_REVERSAL {
+				sum += e.Amount
+			}
+		}
+	}
 }

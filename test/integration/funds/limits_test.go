@@ -113,6 +113,7 @@ func TestResendPutsBackLimitsAndTheDepositsThatCountAgainstThem(t *testing.T) {
 	b.accept(client.AccountChange{Account: excluded, RequestID: "self", Status: client.AccountExcluded, Until: time.Date(2999, 1, 1, 0, 0, 0, 0, time.UTC)})
 	b.salvageWithoutNorth()
 
+	b.accept(daily(limited, "since", client.LossLimit, 10))
 	second := client.Deposit{Account: limited, RequestID: "card-c", Amount: 100}
 	soon, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -122,6 +123,7 @@ func TestResendPutsBackLimitsAndTheDepositsThatCountAgainstThem(t *testing.T) {
 	}
 	for range 2 {
 		b.command(succeeds, b.resend(strings.NewReplacer("A", limited, "B", excluded).Replace(`kind,market,account,request_id,amount,limit,period,until
+limit,,A,older,5000,loss,day,
 limit,,B,cut,50,stake,day,
 limit,,B,rise,900,stake,day,
 exclude,,B,self,,,,2999-01-01
@@ -130,8 +132,34 @@ deposit,,A,card-a,100,,,
 `)))
 	}
 	b.want("ACCOUNT_LIMIT", second)
+	if l := b.account(limited).Limits[1]; l.Amount != 10 || l.Pending != nil {
+		t.Errorf("an older line has loosened a limit that was set since the loss: %v", l)
+	}
 	a := b.account(excluded)
 	if l := a.Limits[0]; a.Balance != 70 || l.Amount != 50 || l.Pending != nil || a.Restrictions[0].Until.AsTime().Year() != 2999 {
+		t.Errorf("the account ends as %v", a)
+	}
+	b.command(succeeds, "books check")
+}
+
+// The shard of the account loses the withdrawal and the charge. That of the market keeps the reversal, so the charge comes back first.
+func TestALostWithdrawalOfAPayoutThatWasReversedLeavesItsDebt(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
+	customer, market := b.nameIn("north/0"), b.nameIn("south/1")
+	b.create(market)
+	b.accept(client.Deposit{Account: customer, RequestID: "card", Amount: 500})
+	b.accept(bet(market, customer, "b", 500))
+	b.accept(client.Payout{Market: market, Account: customer, RequestID: "win", Amount: 500})
+	b.AwaitEveryCopy()
+
+	b.Fault("kill", "south-1")
+	b.accept(client.Withdrawal{Account: customer, RequestID: "bank", Amount: 500})
+	b.command(succeeds, "market reverse "+market+" "+customer+" win")
+	b.salvageWithoutNorth()
+
+	b.command(fails, b.resend(everyColumn+"withdrawal,,"+customer+",bank,501,,\n"), "come to 501")
+	b.command(succeeds, b.resend(everyColumn+"withdrawal,,"+customer+",bank,500,,\n"))
+	if a := b.account(customer); a.Debt != 500 {
 		t.Errorf("the account ends as %v", a)
 	}
 	b.command(succeeds, "books check")

@@ -68,7 +68,7 @@ const (
 // AccountServiceClient is a client for the homeward.v1.AccountService service.
 type AccountServiceClient interface {
 	// Deposit adds to an account, and opens it if need be. The money can be spent
-	// as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit.
+	// as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit, unless it only pays a debt.
 	Deposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// Withdraw takes from an account, unless that is frozen or has too little. Look at the entry's
 	// outcome before handing any money over. If the account is short only by what is held for
@@ -84,7 +84,7 @@ type AccountServiceClient interface {
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal, or a change of status or limit.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
-	// a new withdrawal, it is decided while funds are on hold. It needs the role admin.
+	// a new withdrawal, it is decided while funds are on hold, and may leave a debt if the account has had a payout reversed. It needs the role admin.
 	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
 	// exclusion rejects it. It needs the role admin.
@@ -264,7 +264,7 @@ func (c *accountServiceClient) ReadAccounts(ctx context.Context) *connect.BidiSt
 // AccountServiceHandler is an implementation of the homeward.v1.AccountService service.
 type AccountServiceHandler interface {
 	// Deposit adds to an account, and opens it if need be. The money can be spent
-	// as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit.
+	// as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit, unless it only pays a debt.
 	Deposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// Withdraw takes from an account, unless that is frozen or has too little. Look at the entry's
 	// outcome before handing any money over. If the account is short only by what is held for
@@ -280,7 +280,7 @@ type AccountServiceHandler interface {
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal, or a change of status or limit.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
-	// a new withdrawal, it is decided while funds are on hold. It needs the role admin.
+	// a new withdrawal, it is decided while funds are on hold, and may leave a debt if the account has had a payout reversed. It needs the role admin.
 	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
 	// exclusion rejects it. It needs the role admin.
