@@ -105,6 +105,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [What the fixes after `2920495c` cost](what-the-money-fixes-cost.md): about 9% more CPU.
 - [The baseline](baseline.md), and the same runs now.
 - [A hundred million accounts](a-hundred-million-accounts.md): a table that never copies itself, and checkpoints that are folded as streams.
+- [History, side by side](history-side-by-side.md): a backup is checked and restored on many cores, and what still bounds `backup` and `export`.
 - [Even owners](even-owners.md): a new node takes its share and no more, and an operator may move a shard.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
