@@ -4,7 +4,7 @@
 
 - **Decision.** An account's limits are counts in its own log, by the calendar in UTC, judged with the debit by a clock that a majority agrees with.
 - **The number.** A check outside the ledger let two simultaneous bets, one in each region, break the limit of 20 customers in 20. Inside, it is none in 20.
-- **Price.** While no majority agrees on the time, a limited account cannot bet. A limit knows nothing from before it was first set.
+- **Price.** A limited bet takes another round trip. While no majority agrees on the time, a limited account cannot bet. A limit knows nothing from before it was first set.
 
 Only the chosen design was built. The other options were weighed on paper.
 
@@ -33,10 +33,10 @@ An entry's `decidedAt` never decreases along a statement, so replicas count by t
 | --- | --- | --- |
 | Fast, alone | End a period or a cooling-off early | No majority agrees with it, and it dates nothing |
 | Disputed. Entries then get a time that most clocks have reached, which may be a day old | Count a bet in yesterday, or begin a cooling-off that is already over | Whatever turns on time is undecided. Cuts, exclusions, withdrawals and accounts without limits go on |
-| Frozen, with readings that still agree | The same, for a round trip | Rises, reopens, limited deposits and debits that a limit may reject wait for new readings, as a `notAfter` does |
+| Frozen, with readings that still agree | The same, for a round trip | Rises, reopens, and the deposits and debits that a limit counts wait for new readings, as a `notAfter` does |
 | Fast, with most others | End everything early, and hold the account in that period | Nothing can tell. An exclusion's end is judged by the clock and not by `decidedAt`, so an earlier jump does not shorten it |
 
-Other debits do not wait for new readings, which would be a third round trip for every limited bet. That leaves [an open bug](bugs/a-frozen-owner-counts-a-bet-in-yesterday.md).
+Debits did not wait at first, and [a limit could then be passed](bugs/a-frozen-owner-counts-a-bet-in-yesterday.md). The figures below are from before they did.
 
 A rise states in its entry when it applies. So nodes with different settings cannot disagree, and a change of the setting shortens no wait that has begun.
 

@@ -104,14 +104,6 @@ func (g Guard) TurnsOnClock(req *schema.Request) bool {
 	return false
 }
 
-// MayForbid reports whether a limit could reject a debit now or in a later period.
-func (g Guard) MayForbid(debit *schema.Request) bool {
-	_, ls := g.accountAndLimits(debit.Account)
-	return slices.ContainsFunc(ls, func(l limit) bool {
-		return !l.isRise() && l.bounds(schema.Debit) && passes(l.amount, max(l.used, 0), debit.Sum())
-	})
-}
-
 // MayLackDeposits reports whether a new deposit meets a limit whose count may have lost deposits that have yet to be sent again.
 func (g Guard) MayLackDeposits(req *schema.Request) bool {
 	f := &g.draft.ledger.Funds

@@ -30,10 +30,7 @@ func hasEveryDeposit(sv *Service, req *schema.Request) *Refusal {
 }
 
 // needsFreshTime reports whether a write of an account must wait for new readings of the clocks, as a bet with a deadline does.
-// A debit waits only if a limit may reject it, or every bet would take another round trip. See journal/limits.md for what that risks.
+// For a debit that costs a round trip. Without it, an owner that was frozen across midnight would count today's bets in yesterday.
 func (sv *Service) needsFreshTime(req *schema.Request) bool {
-	if req.Op == schema.Debit {
-		return ledger.GuardOf(sv.draft).MayForbid(req)
-	}
-	return req.Tagged == schema.KindCashier && ledger.GuardOf(sv.draft).TurnsOnClock(req)
+	return ledger.GuardOf(sv.draft).TurnsOnClock(req)
 }

@@ -45,14 +45,14 @@ var limitsBugs = []bug{
 		"true",
 	},
 	{
-		"Limits: reject a bet by a clock that was frozen", "core/service/policy_limits.go",
-		"ledger.GuardOf(sv.draft).MayForbid(req)",
-		"false",
+		"Limits: count a bet by a clock that was frozen", "core/service/one_trip.go",
+		" || sv.needsFreshTime(&debit)",
+		"",
 	},
 	{
 		"Limits: begin a cooling-off by a clock that was frozen", "core/service/policy_limits.go",
-		"req.Tagged == schema.KindCashier && ledger.GuardOf(sv.draft).TurnsOnClock(req)",
-		"false",
+		"return ledger.GuardOf(sv.draft).TurnsOnClock(req)",
+		"return false",
 	},
 }
 
@@ -60,7 +60,7 @@ func init() {
 	maps.Copy(caughtBy, map[string]tests{
 		"Limits: give back a debit that no count has":            {"core/ledger", "TestARefundGivesRoom"},
 		"Limits: judge by a clock that no majority agrees with":  {"lab/sim", "TestAWrongClockDelays"},
-		"Limits: reject a bet by a clock that was frozen":        {"lab/sim", "TestAnOwnerThatWasFrozenRejectsNo"},
+		"Limits: count a bet by a clock that was frozen":         {"lab/sim", "TestAnOwnerThatWasFrozenCountsNo"},
 		"Limits: begin a cooling-off by a clock that was frozen": {"lab/sim", "TestAnOwnerThatWasFrozenShortens"},
 	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -117,9 +116,6 @@ func TestAnOwnerThatWasFrozenRejectsNoBetByYesterdaysCount(t *testing.T) {
 }
 
 func TestAnOwnerThatWasFrozenCountsNoBetInYesterday(t *testing.T) {
-	if knownissue.StillFails(t, "a-frozen-owner-counts-a-bet-in-yesterday", `both of the day's bets are accepted`) {
-		return
-	}
 	s, bet := limitedStory(t, evens.Stake)
 	first, _ := s.wakeFrozenOwner(bet)
 	bet.RequestID = "second"

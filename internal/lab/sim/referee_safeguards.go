@@ -184,14 +184,13 @@ func (ref *referee) noteRoom(p *posting, before standing, judging []*allowance) 
 	}
 }
 
-// checkTimeIsTrue holds an entry's time against true time, as finely as most clocks have been right. Only
-// a debit that no limit rejects may be dated by an owner that has just been frozen, and has yet to learn that its clock is slow.
+// checkTimeIsTrue holds an entry's time against true time, as finely as most clocks have been right.
 func (ref *referee) checkTimeIsTrue(p *posting) {
 	key, margin := ref.keys[p.Key], clearMargin/2
 	if key == nil || !ref.mostClocksWithin(margin) {
 		return
 	}
-	if (p.Kind() == schema.KindCashier || p.Reason == schema.AccountLimit) && ref.mostClocksWithin(tameSkew) {
+	if ref.mostClocksWithin(tameSkew) {
 		margin = deadlineMargin
 	}
 	if p.DecidedAt < ref.wallAt(key.sentAt-margin) || p.DecidedAt > ref.wallAt(ref.now+margin) {

@@ -67,6 +67,7 @@ func TestACashiersDay(t *testing.T) {
 	b.command(succeeds, "account withdraw north.ana 600 --request-id bank")
 	b.command(succeeds, "account exclude north.anna", "did not exist until this request")
 	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n")+" --others 900", "nothing was sent", "no account north.anna")
+	b.command(succeeds, "account reopen north.anna --account-version 2") // It could not deposit otherwise.
 	for _, used := range []string{"south.bo;late;5", "north.ana;bank;600"} {
 		b.command(fails, "account deposit --batch old --file "+b.file("north.anna;card;5\r\n"+used), "nothing was sent", "line 3")
 	}
