@@ -5,6 +5,10 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 "The parted line" is `this node's log has parted from the cluster's`, in a node's log. "Resolve" means the keys that your wallet holds as accepted: one that comes back aborted was lost.
 
+## In no release
+
+Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an account's limit](bugs/a-frozen-owner-counts-a-bet-in-yesterday.md). Only if a machine was frozen across midnight UTC: look at the limited accounts' last debits of that day.
+
 ## Could harm a ledger, up to `f1015449`
 
 | What could happen | How to find out whether it did |
