@@ -13,6 +13,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -163,4 +164,32 @@ func TestALostWithdrawalOfAPayoutThatWasReversedLeavesItsDebt(t *testing.T) {
 		t.Errorf("the account ends as %v", a)
 	}
 	b.command(succeeds, "books check")
+}
+
+// The market's shard loses a whole correction. The right winner's shard keeps the credit, so that payout is rebuilt, and takes the escrow.
+func TestResendPutsBackACorrectionWhoseLastPayoutWasRebuilt(t *testing.T) {
+	if knownissue.StillFails(t, "a-rebuilt-payout-blocks-the-one-that-it-corrected", `its payout wrong is not in the ledger`) {
+		return
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
+	market, winner := b.nameIn("north/0"), b.nameIn("south/1")
+	loser := market
+	b.create(market)
+	for _, customer := range []string{winner, loser} {
+		b.accept(client.Deposit{Account: customer, RequestID: "card", Amount: 500})
+		b.accept(bet(market, customer, "b", 500))
+	}
+	b.AwaitEveryCopy()
+
+	b.Fault("kill", "south-1")
+	b.accept(client.Payout{Market: market, Account: loser, RequestID: "wrong", Amount: 1000})
+	b.command(succeeds, "market reverse "+market+" "+loser+" wrong")
+	b.accept(client.Payout{Market: market, Account: winner, RequestID: "right", Amount: 1000})
+	b.salvageWithoutNorth()
+
+	b.command(succeeds, b.resend(strings.NewReplacer("M", market, "L", loser, "W", winner).Replace(`kind,market,account,request_id,amount,payout_request_id
+payout,M,L,wrong,1000,
+reversal,M,L,wrong,,wrong
+payout,M,W,right,1000,
+`)))
 }
