@@ -138,6 +138,12 @@ func (g *group) cutOff() bool {
 	return !hearsMajority(g.cfg.Self) && !slices.ContainsFunc(g.node(g.cfg.Self).Hears, hearsMajority)
 }
 
+// heardOf reports whether a node is in touch, or else is heard by one that this node hears.
+func (g *group) heardOf(id topology.NodeID) bool {
+	hearsIt := func(n topology.NodeID) bool { return slices.Contains(g.node(n).Hears, id) }
+	return g.node(id).InTouch || slices.ContainsFunc(g.node(g.cfg.Self).Hears, hearsIt)
+}
+
 // deaf reports whether a node hears neither this one nor a majority. Its reports may still arrive, but
 // it can neither vote for this replica nor win, so nobody may count on it or wait for it.
 func (g *group) deaf(id topology.NodeID) bool {

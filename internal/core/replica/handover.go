@@ -14,7 +14,7 @@ import (
 func (t *tenure) judgeFitness() {
 	clocks := t.group.wallClocks(t.cfg.Lease)
 	t.judgeClock(clocks)
-	if len(t.group.rank) > 0 && t.group.node(t.group.rank[0]).InTouch {
+	if len(t.group.rank) > 0 && t.group.heardOf(t.group.rank[0]) {
 		t.hopefulUntil = t.now.Mono.Add(t.cfg.Settle)
 	}
 	t.followers.judgeFitness(clocks, t.group.node(t.cfg.Self).Full || t.outvoted())

@@ -79,16 +79,23 @@ func TestAShardGoesToANeighbourOnlyOnceItsFirstChoiceStaysSilent(t *testing.T) {
 	r.Steer([]topology.NodeID{south, north2, north, south2, witness})
 	r.runWith(4*r.cfg.Settle, only(stalled, south))
 	r.silent(south)
-	wait := func(d time.Duration) {
+	wait := func(d time.Duration, heardByOthers bool) {
 		for range d / RenewEvery {
 			r.pass(RenewEvery)
 			r.reports(nil, north2, south2, witness)
+			for _, n := range five {
+				if !heardByOthers {
+					r.node(n).Hears = []topology.NodeID{north, north2, south2, witness}
+				}
+			}
 			r.Tick(r.now)
 		}
 	}
-	wait(r.cfg.Settle / 2)
+	wait(2*r.cfg.Settle, true)
+	r.want("the heir, while others hear it", r.Heir(), "nobody")
+	wait(r.cfg.Settle/2, false)
 	r.want("the heir, at first", r.Heir(), "nobody")
-	wait(r.cfg.Settle)
+	wait(r.cfg.Settle, false)
 	r.want("the heir, later", r.Heir(), north2)
 }
 

@@ -48,7 +48,7 @@ type tenure struct {
 	wellAt        lease.Instant // When its node was last not slow.
 	clockJudgedAt lease.Instant
 	outvotedFor   time.Duration // See judgeClock.
-	hopefulUntil  lease.Instant // Placement's first choice has been in touch so lately that it may yet recover.
+	hopefulUntil  lease.Instant // Placement's first choice has been heard of so lately that it may yet recover.
 
 	heir      topology.NodeID // The replica that it is handing over to, or zero.
 	heirUntil lease.Instant   // When it calls that off.
