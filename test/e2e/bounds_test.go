@@ -170,7 +170,11 @@ func (e *extremes) playMarket(number int) {
 	e.ask("MarketService/SetMarketStatus", market, id(), fields{"status": "MARKET_STATUS_SUSPENDED"})
 	if number%4 > 0 {
 		e.ask("MarketService/SetMarketStatus", market, id(), fields{"status": "MARKET_STATUS_CLOSED"})
-		e.ask("MarketService/PayOut", market, funded, id(), fields{"amount": fmt.Sprint(int64(1 << 54))})
+		paid := id()
+		e.ask("MarketService/PayOut", market, funded, paid, fields{"amount": fmt.Sprint(int64(1 << 54))})
+		if number%2 == 0 {
+			e.ask("MarketService/ReversePayout", market, funded, id(), fields{"payoutRequestId": paid["requestId"]})
+		}
 	}
 	e.ask("MarketService/PayOut", market, plain, id(), fields{"amount": e.upTo(math.MaxInt64)})
 	e.ask("AccountService/SetAccountStatus", funded, id(), fields{"status": "ACCOUNT_STATUS_FROZEN", "accountVersion": oneOf(e, "0", largest)})
