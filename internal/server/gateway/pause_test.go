@@ -40,7 +40,7 @@ func TestASuspensionPassesStreamsThatArePausedOnItsConnection(t *testing.T) {
 func TestAFeedThatIsHeldBackByTCPIsCutOffOnlyAtItsOwnLimit(t *testing.T) {
 	const limit, settingsFrame, windowFrame, endStreamFlag = 2 * time.Second, 4, 8, 1
 	h := start(t, accept, func(l *limits) { l.sendTimeout, l.pageTimeout = limit/10, limit })
-	h.server.feed = busyLogs{make([]byte, 1<<20)}
+	h.server.feed = busyLogs{make([]byte, 4<<20)} // One entry for each of four shards: far more than a socket buffers.
 	head := headerBlocks()(":method", http.MethodPost, ":scheme", "http", ":path", homewardv1connect.BackupServiceReadLogProcedure,
 		"content-type", "application/grpc", "authorization", "Bearer "+token)
 	began := time.Now()
