@@ -109,5 +109,10 @@ Three drills ran at once, on 9 to 14 cores each, for 17 to 25 s at the peak. All
 **`region-loss` misses its goal of 330.** The other shards serve 92 to 97 ms after they stand, where the roofline is 87. Those of one node, which we take for the hot market's, need 121 to 146: up to 30 ms more to be elected,
 and 20 more for their first release. We did not find out why. The election itself takes 35 to 40 ms, where it took 57 to 75.
 
+## Voting before standing
+A replica whose promise ends may stand although it holds the request of a rival that has won. `843c9f93` had it consider that request first, which mended three cells of the matrix with two faults each. We took it back.
+With it, `2+2+1/starved@north` made a bet wait for over 520 ms in 6 of 72 seeds, and a thin witness refused 878 of 1,000 bets in one. Without it, 2 of those 72 still do: seeds 43 and 60, which the test does not play.
+In the one that we traced, the starved owner handed over to its starved neighbour, which won by offered votes and stepped down 200 ms later. So the difference may be dice, and the cause remains.
+
 ## Decide again if
 The witness is so far away that 40 ms no longer covers the way to it, or bursts last for longer than 12 s.

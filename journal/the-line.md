@@ -37,7 +37,19 @@ Streams are still granted credits, since a stream that is refused is read more s
 At first the credits covered only twice the windows, and the rest waited in the SDK. But a caller with `NoResend` was then turned away after 0.4 s of line and not 2, and streams were not served in order. They now reach into the line, half again at a time, which also keeps the SDK from hedging.
 
 ## Measured
-So far only in the model: at 1.2 times capacity for 5 s nothing is refused, and no write waits over 1.33 s. At ten times, 99% of capacity is decided.
+In the model, at 1.2 times capacity for 5 s nothing is refused, and no write waits over 1.33 s. At ten times, 99% of capacity is decided.
+
+**Real processes do worse.** These are single runs at `d6d0c50c`, with `--cores 4 --markets 20000 --fault-at 2s --outage 5s --duration 12s`. No owner changed.
+
+| Drill | Capacity | Decided a second | |
+| --- | ---: | ---: | --- |
+| `overload --times 1.2` | 405,000 | 415,000 | 378,000 bets were refused, and p99.9 was 3.1 s. Normal 1.1 s after the surge |
+| `overload --times 10`, void | 400,000 | 344,000 | p99.9 was 4.5 s, and it was not normal again when the load ended. The largest node had 482 MB |
+| `hot-surge --times 3` | 414,000 | 377,000 | 99.4% of the other markets' bets were in time, and 91% of those in the same shard. Normal after 3.4 s |
+| `token-surge --times 3` | | | Did not finish in the time that we gave it. In a void run on a busy machine, 28% of the other token's bets were in time |
+
+At 1.2 times the median wait was 92 ms. So the excess did not spread: some shard, probably the hot one, bore all of it, and its 2 s were soon used. The model's shards are all alike.
+[The big day](where-the-time-goes.md) shows the same.
 
 ## When to decide again
 If entrances still wait very unequally. The owner would then have to take forwarded writes by their age.

@@ -1,6 +1,6 @@
 # A region that turns slow costs more than one that dies
 
-**Open.** When a region's links turn thin, its bets wait for 1 to 2.4 s before its shards have left. When all of it is starved, they wait for up to 480 ms. A dead region costs up to 375. Nothing is lost.
+**Open.** When a region's links turn thin, its bets wait for 1 to 2.4 s before its shards have left. When all of it is starved, they wait for up to 480 ms, and in 2 of 72 seeds [for up to 620](../changes-of-owner.md#voting-before-standing). A dead region costs up to 375. Nothing is lost.
 
 ## How it showed
 In the first seconds of `drill region-thin` and `drill region-starve`, and in the simulator.

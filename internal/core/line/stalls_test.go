@@ -29,7 +29,7 @@ func (m *model) queued() int { return m.queues[0].Len() + m.queues[1].Len() }
 
 func TestNoWriteWaitsLongInAnOverloadOnAStarvedCore(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(25) {
+	for seed := range uint64(100) {
 		random, m := rand.New(rand.NewPCG(seed, 0)), newModel(0, usualPath)
 		m.starve(random, 5*time.Second, bets(1000).onOneMarket())
 		c := bets(6000).onOneMarket().with(keepingToCredits)
@@ -44,7 +44,7 @@ func TestNoWriteWaitsLongInAnOverloadOnAStarvedCore(t *testing.T) {
 
 func TestAStarvedNodeIsBackToNormalOnceItsBacklogIsGone(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		m := newModel(8000, usualPath)
 		m.run(5*time.Second, bets(3000).onOneMarket())
 		m.starve(rand.New(rand.NewPCG(seed, 0)), 7*time.Second, bets(18_000).onOneMarket())
