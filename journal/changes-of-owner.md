@@ -110,9 +110,14 @@ Three drills ran at once, on 9 to 14 cores each, for 17 to 25 s at the peak. All
 and 20 more for their first release. We did not find out why. The election itself takes 35 to 40 ms, where it took 57 to 75.
 
 ## Voting before standing
-A replica whose promise ends may stand although it holds the request of a rival that has won. `843c9f93` had it consider that request first, which mended three cells of the matrix with two faults each. We took it back.
-With it, `2+2+1/starved@north` made a bet wait for over 520 ms in 6 of 72 seeds, and a thin witness refused 878 of 1,000 bets in one. Without it, 2 of those 72 still do: seeds 43 and 60, which the test does not play.
-In the one that we traced, the starved owner handed over to its starved neighbour, which won by offered votes and stepped down 200 ms later. So the difference may be dice, and the cause remains.
+A replica whose promise ends may stand although it holds the request of a rival that has won. `843c9f93` has it consider that request first, which mended three cells of the matrix with two faults each.
+With it, `2+2+1/starved@north` makes a bet wait for over 520 ms in 6 of 72 seeds, and a thin witness refuses 878 of 1,000 bets in one. Without it, 2 of those 72 still do.
+In the one that we traced, the starved owner handed over to its starved neighbour, which won by offered votes and stepped down 200 ms later. So the difference may be dice.
+
+We tried `802cff91` without that one line of `tickElection`, and did not keep it. Its other timing showed two failures that the line probably only hides. Neither is traced.
+
+- Seed 187 dates a debit 8.5 s ahead, after its owner's clock has jumped. A limit could then be judged in the wrong period. Seed 1173 broke the same rule earlier.
+- `TestStoresThatHangForgetAndLie/42` cannot restore from a store, since a piece fails its checksum.
 
 ## Decide again if
 The witness is so far away that 40 ms no longer covers the way to it, or bursts last for longer than 12 s.

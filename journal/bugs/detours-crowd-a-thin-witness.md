@@ -4,6 +4,7 @@
 
 ## How it showed
 The script `detour-by-a-thin-witness` passes with its own seed. With 2 of the first 64 seeds, 31 and 53 of its 1,000 bets were refused: "most voters are more than 2s behind".
+Since `843c9f93`, seed 15 has only 122 accepted. That is not traced.
 
 ## Cause
 The regions are cut apart, and the witness's links carry 22 kB/s. Each node tries the way round by the witness, finds it late, leaves it, and tries it again after a rest.
