@@ -114,10 +114,8 @@ A replica whose promise ends may stand although it holds the request of a rival 
 With it, `2+2+1/starved@north` makes a bet wait for over 520 ms in 6 of 72 seeds, and a thin witness refuses 878 of 1,000 bets in one. Without it, 2 of those 72 still do.
 In the one that we traced, the starved owner handed over to its starved neighbour, which won by offered votes and stepped down 200 ms later. So the difference may be dice.
 
-We tried `802cff91` without that one line of `tickElection`, and did not keep it. Its other timing showed two failures that the line probably only hides. Neither is traced.
-
-- Seed 187 dates a debit 8.5 s ahead, after its owner's clock has jumped. A limit could then be judged in the wrong period. Seed 1173 broke the same rule earlier.
-- `TestStoresThatHangForgetAndLie/42` cannot restore from a store, since a piece fails its checksum.
+We tried `802cff91` without that one line of `tickElection`, and did not keep it. Its other timing showed two failures that the line probably only hides.
+Seed 187 found [a debit dated in the future](limits.md#whose-clock), which is mended. `TestStoresThatHangForgetAndLie/42` could not restore from a store, since a piece failed its checksum. That is not traced.
 
 ## Decide again if
 The witness is so far away that 40 ms no longer covers the way to it, or bursts last for longer than 12 s.

@@ -423,7 +423,13 @@ func (g *group) decisionTime() (now schema.Micros, agreed bool) {
 	if g.wallClocks(g.cfg.Lease).Agreed(g.members, g.self.node) {
 		return g.now.Wall, true
 	}
-	return schema.Micros(g.wallClocks(time.Hour).Reached(g.members, g.now.Mono).Microseconds()), false
+	clocks := g.wallClocks(time.Hour)
+	for i, c := range clocks {
+		if c.Node != g.self.node { // A reading is carried forward for a lease at most, since the monotonic clock may have jumped too.
+			clocks[i].Offset -= max(0, g.now.Mono.Since(g.node(c.Node).ClockAt)-g.cfg.Lease)
+		}
+	}
+	return schema.Micros(clocks.Reached(g.members, g.now.Mono).Microseconds()), false
 }
 
 // clockCheckedAfter returns the latest moment, by Time.Awake, such that readings taken after it

@@ -34,3 +34,15 @@ func TestWhoseClocksAnOwnerGoesBy(t *testing.T) {
 		"or the reports were that slow: true": func(r *replicaRig) { ahead(r, over, 50*time.Millisecond) },
 	})
 }
+
+// A limit's period goes by the date of its account's newest entry, which never moves back.
+func TestAJumpOfItsOwnClocksDatesNothingInTheFuture(t *testing.T) {
+	const jump = 30 * time.Minute
+	r := newOwnerRig(t)
+	trueTime := r.now.Wall
+	r.now.Mono, r.now.Wall = r.now.Mono.Add(jump), r.now.Wall+schema.Micros(jump.Microseconds())
+	r.Observe(r.now)
+	if date, _ := r.group.decisionTime(); (date - trueTime).SinceUnixEpoch() > r.cfg.Lease {
+		t.Errorf("it dates entries %v ahead", (date - trueTime).SinceUnixEpoch())
+	}
+}
