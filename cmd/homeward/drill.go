@@ -88,7 +88,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.Float64Var(&f.hotRate, "hot-rate", 25_000, "bets a second on the hot market; unless set, at most 5/12 of --rate")
 	flags.BoolVar(&f.plan.Capped, "capped", false, "give the market of one-market a maxLiability")
 	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
-	flags.IntVar(&f.accounts, "accounts", 3_000_000, "how many accounts bet")
+	flags.IntVar(&f.accounts, "accounts", 3_000_000, "how many accounts bet; big-day has 100 million, or as many funded ones as fit")
 	flags.BoolVar(&f.plan.Funded, "funded", false, fundedUsage)
 	flags.IntVar(&f.plan.Limits, "limits", 0, limitsUsage+" (in big-day, 1 by default)")
 	flags.BoolVar(&f.plan.AtHome, "at-home", false, atHomeUsage)
@@ -185,6 +185,9 @@ func (f *drillFlags) scenario(cmd *cobra.Command, args []string) (drill.Scenario
 	p.Rate, p.HotRate = ifGiven(cmd, "rate", &f.rate), ifGiven(cmd, "hot-rate", &f.hotRate)
 	p.Reads, p.Markets = ifGiven(cmd, "reads", &f.reads), ifGiven(cmd, "markets", &f.markets)
 	p.Accounts = ifGiven(cmd, "accounts", &f.accounts)
+	if f.rehearsal.target.file == "" {
+		p.Room = drill.AccountsThatFit(f.rig.Dir)
+	}
 	if !cmd.Flags().Changed("seed") {
 		p.Seed = uint64(rand.Uint32())
 	}

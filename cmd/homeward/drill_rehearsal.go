@@ -51,9 +51,13 @@ func (f *rehearsalFlags) rehearsal(cmd *cobra.Command) (_ drill.Rehearsal, err e
 // instructOthers prints the command for each further machine of the load.
 func (f *drillFlags) instructOthers(cmd *cobra.Command, length time.Duration) {
 	others := f.rehearsal.Others
+	accounts := fmt.Sprint("--accounts ", f.plan.DayAccounts())
+	if f.plan.Funded {
+		accounts += " --funded"
+	}
 	for i, file := range others {
 		fmt.Fprintf(cmd.OutOrStdout(), "Run this on another machine, and when it ends, copy its load.history to %s here:\n"+
-			"  homeward load --cluster cluster.json --big-day --scale %g --duration %v --seed %d --hot-home %s --not-after %v --protocol %s --start %s --part %d/%d --skip-create\n",
-			file, f.plan.Scale, length, f.plan.Seed, f.plan.FirstHotHome(), f.plan.NotAfter, f.protocol, f.rehearsal.start, i+2, len(others)+1)
+			"  homeward load --cluster cluster.json --big-day %s --scale %g --duration %v --seed %d --hot-home %s --not-after %v --protocol %s --start %s --part %d/%d --skip-create\n",
+			file, accounts, f.plan.Scale, length, f.plan.Seed, f.plan.FirstHotHome(), f.plan.NotAfter, f.protocol, f.rehearsal.start, i+2, len(others)+1)
 	}
 }

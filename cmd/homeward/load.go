@@ -76,7 +76,7 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.Rate, "rate", peak.Rate, "bets a second, the hot market's included")
 	flags.Float64Var(&w.HotRate, "hot-rate", peak.HotRate, "bets a second on the hot market; unless set, at most 5/12 of --rate")
 	flags.StringVar(&w.HotHome, "hot-home", peak.HotHome, "the hot market's home `region`")
-	flags.IntVar(&w.Accounts, "accounts", peak.Accounts, "how many accounts bet")
+	flags.IntVar(&w.Accounts, "accounts", peak.Accounts, "how many accounts bet; --big-day has 100 million")
 	flags.IntVar(&w.Markets, "markets", peak.Markets, "how many markets there are, half in each home")
 	flags.StringVar(&w.Prefix, "prefix", "", "start the name of every market and funded account with this, to keep runs on one cluster apart")
 	flags.Float64Var(&w.Away, "away", peak.Away, "the share of requests that enter away from their market's home")
@@ -101,13 +101,16 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.bigDay, "big-day", false, "send the traffic of homeward drill big-day, or a --part of it")
 	cmd.MarkFlagsMutuallyExclusive("big-day", "trace")
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if !slices.Contains([]string{"duration", "scale", "hot-home", "not-after", "seed", "limits"}, flag.Name) {
+		if !slices.Contains([]string{"duration", "scale", "hot-home", "not-after", "seed", "accounts", "limits"}, flag.Name) {
 			cmd.MarkFlagsMutuallyExclusive("big-day", flag.Name)
 		}
 	})
 	cmd.PreRun = func(*cobra.Command, []string) {
 		if !flags.Changed("hot-rate") {
 			w.HotRate = min(w.HotRate, w.Rate*peak.HotRate/peak.Rate)
+		}
+		if !flags.Changed("accounts") && f.bigDay {
+			w.Accounts = load.DayAccounts
 		}
 		if !flags.Changed("seed") && !f.bigDay { // The parts of a day retry each other's bets, and so must agree.
 			w.Seed = rand.Uint64()
@@ -149,7 +152,11 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer l.Close()
-	groundwork, err := load.LayGroundwork(ctx, f.options, func(done string) { fmt.Fprintln(out, done) })
+	say := func(done string) { fmt.Fprintln(out, done) }
+	if _, err := load.OpenIdleAccounts(ctx, f.options, say); err != nil {
+		return err
+	}
+	groundwork, err := load.LayGroundwork(ctx, f.options, say)
 	if err != nil {
 		return err
 	}

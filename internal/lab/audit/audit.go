@@ -62,6 +62,8 @@ type Options struct {
 	Resolve bool
 	// Without names a region that is known to be down. It is left out.
 	Without string
+	// FeedAfter, if set, is a cursor of the feed that comes before every entry of the audited accounts. It only saves time and memory.
+	FeedAfter string
 	// Patience replaces DefaultPatience.
 	Patience time.Duration
 	// Progress, if set, gets a line now and then while a long audit runs.

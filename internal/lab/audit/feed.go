@@ -39,7 +39,7 @@ func (a *auditor) readFeeds(ctx context.Context) (groups [accountGroups]history.
 	feeds := make([][accountGroups]fed, len(a.cluster.regions))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, r := range a.cluster.regions {
-		group.Go(func() error { return a.cluster.readFeed(ctx, r, &feeds[i], i == 0) })
+		group.Go(func() error { return a.cluster.readFeed(ctx, r, a.FeedAfter, &feeds[i], i == 0) })
 	}
 	if err := group.Wait(); err != nil {
 		return groups, err
@@ -54,11 +54,11 @@ func (a *auditor) readFeeds(ctx context.Context) (groups [accountGroups]history.
 }
 
 // readFeed asks one node of a region, which reads the replicas nearest to it.
-func (c *cluster) readFeed(ctx context.Context, r *region, into *[accountGroups]fed, keep bool) error {
+func (c *cluster) readFeed(ctx context.Context, r *region, after string, into *[accountGroups]fed, keep bool) error {
 	if err := r.failed(); err != nil {
 		return fmt.Errorf("read the feed in %s: %w", r.site, err)
 	}
-	for page, err := range c.streams[r.nodes[0]].ReadFeed(ctx, client.Feed{AllKinds: true, Entries: true}) {
+	for page, err := range c.streams[r.nodes[0]].ReadFeed(ctx, client.Feed{After: after, AllKinds: true, Entries: true}) {
 		if err != nil {
 			return fmt.Errorf("read the feed in %s: %w", r.site, err)
 		}

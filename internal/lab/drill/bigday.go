@@ -25,12 +25,14 @@ const (
 	lossLimit        = 400 * time.Millisecond
 	lossInBurstLimit = time.Second
 	closeLimit       = 400 * time.Millisecond
+	// fundedAllowance is added to each limit on bets if their accounts are funded, since they then take a round trip more.
+	fundedAllowance = 100 * time.Millisecond
 )
 
 // bigDay kills one region between two bursts, and wipes the other in the middle of a burst.
 // Each is the home of the market that is hot when it dies.
 func bigDay(p Plan, w load.Workload) (Scenario, error) {
-	w.HotHome = p.FirstHotHome()
+	w.HotHome, w.Accounts = p.FirstHotHome(), p.DayAccounts()
 	day, err := load.NewBigDay(w, p.Scale)
 	if err != nil {
 		return Scenario{}, err
@@ -42,9 +44,16 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 	burst := day.Burst(max(rounds/2&^1, (rounds/4|1)+1))
 	wipeAt, outage := burst.At+burst.For/2, round/3
 	calm := day.Calm()
+	title := fmt.Sprintf("%s, seed %d: %.0f bets/s and bursts of %.0f, on %d markets for %s",
+		bigDayName, p.Seed, calm.Rate, calm.Rate*burst.Times, len(day.MarketIDs()), day.Length())
+	if calm.Funded {
+		title += fmt.Sprintf(", from %d funded accounts", calm.Accounts)
+	}
+	if p.Accounts == nil && w.Accounts < load.DayAccounts {
+		title += ", which is all that this machine has room for"
+	}
 	return Scenario{
-		Title: fmt.Sprintf("%s, seed %d: %.0f bets/s and bursts of %.0f, on %d markets for %s",
-			bigDayName, p.Seed, calm.Rate, calm.Rate*burst.Times, len(day.MarketIDs()), day.Length()),
+		Title:  title,
 		Source: day, History: p.History, past: newPast(p, calm), Nodes: dayNodes, Witnesses: dayWitnesses,
 		// The witnesses need little, and with a region dead, four nodes must be able to use what eight did.
 		Threads: max(2, runtime.GOMAXPROCS(0)/(2*dayNodes)),
@@ -65,10 +74,24 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 // FirstHotHome returns the home of a big day's first hot market. The second is at home in p.Region, which dies while that is hot.
 func (p Plan) FirstHotHome() string { return otherRegion[p.Region] }
 
+// DayAccounts returns how many accounts a big day has before Scale applies.
+func (p Plan) DayAccounts() int {
+	switch {
+	case p.Accounts != nil:
+		return *p.Accounts
+	case p.Funded && p.Room > 0:
+		return int(min(load.DayAccounts, float64(p.Room)/p.Scale))
+	}
+	return load.DayAccounts
+}
+
 // fitsBigDay refuses a plan that the big day would have to ignore part of.
 func (p Plan) fitsBigDay() error {
-	if p.AtHome || p.Accounts != nil {
-		return errors.New("big-day has its own accounts: leave out --at-home and --accounts")
+	if p.AtHome {
+		return errors.New("in big-day, half of the bets enter in each region: leave out --at-home")
+	}
+	if p.Accounts != nil && *p.Accounts < 1 {
+		return fmt.Errorf("--accounts is %d: give at least 1", *p.Accounts)
 	}
 	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.Cancels != 0
 	if setsFaults := p.FaultAt != 0 || p.Outage != 0; setsTraffic || setsFaults {
@@ -187,11 +210,15 @@ func (d *DayReport) misses(faults []FaultReport) (misses []string) {
 			misses = append(misses, fmt.Sprintf("%s: %s %.0f ms", spell(limit), fmt.Sprintf(format, args...), ms))
 		}
 	}
+	var allowance time.Duration
+	if d.day.Calm().Funded {
+		allowance = fundedAllowance
+	}
 	if w := d.WorstCalm; w != nil {
-		check(w.P999, calmLimit, "with no burst or rebuild, p99.9 of the steady bets from %d s to %d s was", w.From, w.To)
+		check(w.P999, calmLimit+allowance, "with no burst or rebuild, p99.9 of the steady bets from %d s to %d s was", w.From, w.To)
 	}
 	if w := d.WorstStrained; w != nil {
-		check(w.P999, strainedLimit, "with a burst or a rebuild, p99.9 of the steady bets from %d s to %d s was", w.From, w.To)
+		check(w.P999, strainedLimit+allowance, "with a burst or a rebuild, p99.9 of the steady bets from %d s to %d s was", w.From, w.To)
 	}
 	for _, f := range faults {
 		limit := lossLimit
@@ -201,7 +228,7 @@ func (d *DayReport) misses(faults []FaultReport) (misses []string) {
 			misses = append(misses, fmt.Sprintf("%s: %s was not lost in a burst, but at %.1f s", spell(lossInBurstLimit), f.Target, f.At))
 		}
 		if f.FaultP999 != nil {
-			check(*f.FaultP999, limit, "around the loss of %s at %.1f s, p99.9 was", f.Target, f.At)
+			check(*f.FaultP999, limit+allowance, "around the loss of %s at %.1f s, p99.9 was", f.Target, f.At)
 		}
 	}
 	if c := d.SlowestClose; c != nil {

@@ -61,6 +61,9 @@ func (s *Scenario) funded() bool {
 
 // layGroundwork funds the accounts, and does whatever else the scenario needs before the clock starts.
 func (r *run) layGroundwork(ctx context.Context, options load.Options) (err error) {
+	if err := r.openIdleAccounts(ctx, options); err != nil {
+		return err
+	}
 	r.preloaded, err = load.LayGroundwork(ctx, options, func(done string) { r.say("%s", done) })
 	return err
 }

@@ -20,6 +20,7 @@ func newPast(p Plan, w load.Workload) *season {
 
 func (r *run) placePast(ctx context.Context, s *season) (err error) {
 	clock, bets, saidAt := history.New(), r.Scenario.History, time.Duration(0)
+	r.say("Placing %d bets of history.", bets)
 	s.stored, err = s.Place(ctx, r.rig.Cluster(), bets, func(placed int) {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -21,13 +21,10 @@ const (
 // preload stores the scenario's history.
 func (r *run) preload(ctx context.Context) error {
 	s := &r.Scenario
-	if s.History == 0 {
+	if s.History == 0 || s.past != nil {
 		return nil
 	}
 	r.say("Placing %d bets of history.", s.History)
-	if s.past != nil {
-		return r.placePast(ctx, s.past)
-	}
 	w, generated := s.Source.(load.Workload)
 	if !generated {
 		return errors.New("a history goes with a scenario, not with a trace")

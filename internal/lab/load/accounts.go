@@ -62,6 +62,13 @@ func (w Workload) groundwork() []backlog {
 	if !w.Funded {
 		return nil
 	}
+	return w.openings(w.Accounts, func(i int) int { return i })
+}
+
+func (w *Workload) fundsOfEach() int64 { return max(allFunds/int64(w.Accounts), leastFunds) }
+
+// openings funds so many ordinary accounts, of which number gives the i-th, and all those of the other classes.
+func (w *Workload) openings(accounts int, number func(i int) int) []backlog {
 	var others []row
 	if w.HotAccountRate > 0 {
 		others = append(others, opening(w.HotAccount(), allFunds))
@@ -71,15 +78,17 @@ func (w Workload) groundwork() []backlog {
 			others = append(others, opening(w.account(poor, n), poorFunds))
 		}
 	}
-	funds := max(allFunds/int64(w.Accounts), leastFunds)
-	steps := []backlog{{what: "deposits", count: w.Accounts + len(others), row: func(i int) row {
-		if i >= w.Accounts {
-			return others[i-w.Accounts]
+	steps := []backlog{{what: "deposits", count: accounts + len(others), row: func(i int) row {
+		if i >= accounts {
+			return others[i-accounts]
 		}
-		return opening(w.account(ordinary, i), funds)
+		return opening(w.account(ordinary, number(i)), w.fundsOfEach())
 	}}}
 	if w.Limits > 0 {
-		steps = append(steps, limiting(w.Accounts, w.Limits, func(n int) string { return w.account(ordinary, n) }))
+		steps = append(steps, backlog{what: "limits", count: accounts * w.Limits, row: func(i int) row {
+			n, nth := number(i/w.Limits), i%w.Limits
+			return limitRow(history.Key{Account: w.account(ordinary, n), RequestID: limitID(nth)}, looseLimit(n, nth))
+		}})
 	}
 	return steps
 }
@@ -199,7 +208,7 @@ func (r *row) accountRequest(version uint64) client.Request {
 	case history.Withdraw:
 		return client.Withdrawal{Account: r.Account, RequestID: r.RequestID, Amount: r.details.Unpack().Amount}
 	case history.SetLimit:
-		return r.limitRequest()
+		return limitChange(r.Account, r.RequestID, r.details.Unpack().Limit)
 	case history.Resolve:
 		return client.Resolve{Account: r.Account, RequestID: r.RequestID, Kind: client.Kind(r.Kind)}
 	case history.ReadOwner, history.ReadLocal:

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -13,7 +14,8 @@ import (
 
 // The big day, at scale 1.
 const (
-	dayAccounts = 100_000_000
+	// DayAccounts is how many accounts it has, unless it is given another number.
+	DayAccounts = 100_000_000
 	dayMarkets  = 200_000
 
 	// Bets a second in all, and those of them that are on the hot market.
@@ -52,17 +54,22 @@ type BigDay struct {
 	// salt is when the run started. So the request ids are new on every run, and yet
 	// the same on all the machines that share one, which retry each other's bets.
 	salt uint64
+	// audited returns the funded accounts that are not idle. See OpenIdleAccounts.
+	audited func() accountSet
 }
 
-// NewBigDay takes the Duration, Seed, NotAfter, first HotHome, Funded and Limits from a workload. Funded accounts have at least one limit each.
-// The hot markets' homes alternate.
+// NewBigDay takes the Duration, Seed, NotAfter, first HotHome, Accounts, Funded and Limits from a workload.
+// Funded accounts have at least one limit each. The hot markets' homes alternate.
 func NewBigDay(from Workload, scale float64) (*BigDay, error) {
 	if from.Duration < time.Second || from.Duration > maxTraceLength {
 		return nil, fmt.Errorf("--duration is %v: a big day lasts from a second to 30 days", from.Duration)
 	}
+	if from.Accounts < 0 || float64(from.Accounts)*scale > math.MaxInt32 {
+		return nil, fmt.Errorf("--accounts is %d: a big day has from 1 to %d", from.Accounts, math.MaxInt32)
+	}
 	calm := Workload{
 		Duration: from.Duration, Seed: from.Seed, HotHome: from.HotHome, NotAfter: from.NotAfter,
-		Accounts: dayAccounts, Markets: dayMarkets + 1, Rate: dayRate, HotRate: dayHotRate, Away: 0.5,
+		Accounts: cmp.Or(from.Accounts, DayAccounts), Markets: dayMarkets + 1, Rate: dayRate, HotRate: dayHotRate, Away: 0.5,
 	}
 	if calm.Funded, calm.Limits = from.Funded, from.Limits; calm.Funded {
 		calm.Limits = cmp.Or(calm.Limits, 1)
@@ -73,6 +80,7 @@ func NewBigDay(from Workload, scale float64) (*BigDay, error) {
 	burst := calm
 	burst.Rate, burst.HotRate = burstRate, burstHotRate
 	d := &BigDay{calm: calm.Scaled(scale), burst: burst.Scaled(scale), scale: scale}
+	d.audited = sync.OnceValue(d.findAudited)
 	for n, home := 0, history.SiteOf(from.HotHome); n <= d.hotAt(from.Duration); n, home = n+1, otherRegion(home) {
 		d.hot = append(d.hot, fmt.Sprint(home, ".hot", n+1))
 	}
@@ -125,8 +133,6 @@ func (d *BigDay) MarketIDs() []string {
 	}
 	return ids
 }
-
-func (d *BigDay) groundwork() []backlog { return d.calm.groundwork() }
 
 func (d *BigDay) validate() error { return d.burst.validate() }
 

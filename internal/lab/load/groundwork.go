@@ -69,10 +69,12 @@ type backlog struct {
 	row   func(i int) row
 }
 
-// opening returns the deposit that funds an account. Its key is the same on every
-// run, so a second load on one cluster does not add to all the money again.
+// openingID is the same on every run, so a second load on one cluster does not add to all the money again.
+func openingID(amount int64) string { return "opening-" + strconv.FormatInt(amount, 10) }
+
+// opening returns the deposit that funds an account.
 func opening(account string, amount int64) row {
-	key := history.Key{Account: account, RequestID: "opening-" + strconv.FormatInt(amount, 10)}
+	key := history.Key{Account: account, RequestID: openingID(amount)}
 	r := row{Key: key, op: history.Deposit, via: history.SiteOf(account)}
 	r.setAmount(amount)
 	return r

@@ -23,6 +23,8 @@ const (
 	maxLinger     = 6 * time.Millisecond
 	// besideWindow bounds the requests in flight of Options.Beside.
 	besideWindow = 16_384
+	// bulkHedgeAfter is for a closed loop. That waits in queues on purpose, so a hedge would only add work.
+	bulkHedgeAfter = 5 * time.Second
 	// sdkShare is the part of a lean load that still goes through the SDK, so that the load tests that too.
 	sdkShare = 0.1
 )
@@ -126,9 +128,7 @@ func (o *Options) connectSDK(l lane) (*client.Client, error) {
 		options.MaxInFlight = besideWindow
 	}
 	if o.window > 0 {
-		// A full window waits in queues on purpose, so a hedge would only add work.
-		options.MaxInFlight = o.window
-		options.HedgeAfter = 5 * time.Second
+		options.MaxInFlight, options.HedgeAfter = o.window, bulkHedgeAfter
 	}
 	return client.New(cluster, options)
 }

@@ -13,15 +13,13 @@ const MaxLimits = 9
 // limitKinds begins with the two that a bet is judged by, one of which is every account's first.
 var limitKinds = [...]client.LimitKind{client.LossLimit, client.StakeLimit, client.DepositLimit}
 
-// limiting returns the step that gives some accounts so many limits each, which they will not reach.
-// Each account's are sent together. Their keys are the same on every run, as those of its deposit are.
-func limiting(accounts, each int, account func(n int) string) backlog {
-	return backlog{what: "limits", count: accounts * each, row: func(i int) row {
-		n, nth := i/each, i%each
-		limit := history.Limit{Kind: uint8(limitKinds[(nth+n%2)%3]), Period: uint8(1 + (n/2+nth+nth/3)%3), Amount: allFunds}
-		return limitRow(history.Key{Account: account(n), RequestID: "limit-" + strconv.Itoa(nth)}, limit)
-	}}
+// looseLimit returns the nth limit of the n-th account, which it will not reach.
+func looseLimit(n, nth int) history.Limit {
+	return history.Limit{Kind: uint8(limitKinds[(nth+n%2)%3]), Period: uint8(1 + (n/2+nth+nth/3)%3), Amount: allFunds}
 }
+
+// limitID is the same on every run, as openingID is.
+func limitID(nth int) string { return "limit-" + strconv.Itoa(nth) }
 
 func limitRow(key history.Key, limit history.Limit) row {
 	key.Kind = history.KindEntry
@@ -41,9 +39,8 @@ func (g *generator) poorLimit(r row) row {
 	return change
 }
 
-func (r *row) limitRequest() client.LimitChange {
-	limit := r.details.Unpack().Limit
-	change := client.LimitChange{Account: r.Account, RequestID: r.RequestID, Kind: client.LimitKind(limit.Kind), Period: client.LimitPeriod(limit.Period)}
+func limitChange(account, requestID string, limit history.Limit) client.LimitChange {
+	change := client.LimitChange{Account: account, RequestID: requestID, Kind: client.LimitKind(limit.Kind), Period: client.LimitPeriod(limit.Period)}
 	if change.Lift = limit.Amount == history.Lifted; !change.Lift {
 		change.Amount = limit.Amount
 	}
