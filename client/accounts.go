@@ -119,11 +119,6 @@ func (c *Client) Withdraw(ctx context.Context, withdrawal Withdrawal) (EntryRece
 // SetAccountStatus excludes, freezes or reopens an account. A reopen must name the version of the change
 // that it ends, as in [Client.SetMarketStatus]. It needs the role compliance.
 func (c *Client) SetAccountStatus(ctx context.Context, change AccountChange) (EntryReceipt, error) {
-	if !change.Until.IsZero() {
-		if err := c.requireFields(ctx, "an exclusion with an end"); err != nil {
-			return EntryReceipt{}, err
-		}
-	}
 	r := c.await(ctx, change)
 	if doubt, ok := errors.AsType[*InDoubtError](r.Err); ok {
 		doubt.AccountVersion = change.AccountVersion
@@ -156,11 +151,6 @@ var (
 
 // ReadAccount returns an account and one page of its statement, or [ErrNotFound].
 func (c *Client) ReadAccount(ctx context.Context, read AccountRead) (*Account, error) {
-	if read.NewestFirst || !read.Since.IsZero() || !read.Before.IsZero() {
-		if err := c.requireFields(ctx, "reading newest first or by time"); err != nil {
-			return nil, err
-		}
-	}
 	r := c.await(ctx, read)
 	return r.Account, r.Err
 }

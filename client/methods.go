@@ -39,9 +39,6 @@ func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
 // GetRemaining is [Client.GetBet] for a bet or a payout. It also returns how much of that has not been
 // released or reversed. Only the market's owner can say that, so it takes longer.
 func (c *Client) GetRemaining(ctx context.Context, key Key) (_ *Record, remaining int64, _ error) {
-	if err := c.requireFields(ctx, "asking what is left"); err != nil {
-		return nil, 0, err
-	}
 	r := c.await(ctx, remainingQuery(key))
 	return r.Receipt.Record, r.remaining, r.Err
 }

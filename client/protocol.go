@@ -1,26 +1,62 @@
 package client
 
 import (
-	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 )
 
-// fieldsSince is the protocol that added an exclusion's Until, a statement's order and times, and GetRemaining.
+// fieldsSince is the protocol that added the fields of usesNewFields.
 const fieldsSince = 14
 
-// requireFields fails unless that protocol is in force. An older node ignores a field that it does not
-// know, and so would answer another request than the one that was sent. The protocol never falls, so it asks only until it has seen it.
-func (c *Client) requireFields(ctx context.Context, what string) error {
-	if c.hasFields.Load() {
-		return nil
+// errNotSent ends a call that the gate has refused. Such a write is not in doubt.
+var errNotSent = errors.New("nothing was sent")
+
+// usesNewFields reports whether a node of protocol 13 would ignore part of a request, and so answer another.
+// Later nodes refuse a field that they do not know, so this list never grows.
+func usesNewFields(request Request) bool {
+	switch r := request.(type) {
+	case AccountChange:
+		return !r.Until.IsZero()
+	case AccountRead:
+		return r.NewestFirst || !r.Since.IsZero() || !r.Before.IsZero()
+	case remainingQuery:
+		return true
 	}
-	status, err := c.Status(ctx)
-	if err != nil {
-		return err
+	return false
+}
+
+// protocolGate holds such requests back until a node has said that no older one is left. The protocol
+// never falls, so it asks only until it has heard that. All the calls that wait share one question.
+type protocolGate struct {
+	asking atomic.Bool
+	latest atomic.Pointer[protocolVerdict]
+}
+
+type protocolVerdict struct {
+	at  instant
+	err error // Nil if the protocol is in force.
+}
+
+// admits takes the instant at which a call began. With false and no error, the call must ask again later.
+func (g *protocolGate) admits(c *Client, began instant) (bool, error) {
+	switch v := g.latest.Load(); {
+	case v != nil && v.err == nil:
+		return true, nil
+	case v != nil && v.at > began:
+		return false, fmt.Errorf("%w: %w", errNotSent, v.err)
 	}
-	if inForce := status.GetProtocol().GetInForce(); inForce < fieldsSince {
-		return fmt.Errorf("%w: nothing was sent, since %s needs protocol %d, and %d is in force: upgrade every node first", ErrInvalid, what, fieldsSince, inForce)
+	if g.asking.CompareAndSwap(false, true) {
+		learn := func(r Result) {
+			if inForce := r.status.GetProtocol().GetInForce(); r.Err == nil && inForce < fieldsSince {
+				r.Err = fmt.Errorf("%w: the request needs protocol %d, and %d is in force: upgrade every node first", ErrInvalid, fieldsSince, inForce)
+			}
+			g.latest.Store(&protocolVerdict{c.timers.now(), r.Err})
+			g.asking.Store(false)
+		}
+		if c.Send(Call{Request: statusQuery{}, Done: learn}) != nil {
+			g.asking.Store(false) // The client is busy, or closed.
+		}
 	}
-	c.hasFields.Store(true)
-	return nil
+	return false, nil
 }

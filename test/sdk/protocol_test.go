@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,19 @@ func TestNoFieldIsSentThatANodeMayIgnore(t *testing.T) {
 		_, backwards := c.ReadAccount(t.Context(), client.AccountRead{Account: "north.ana", Limit: 1, NewestFirst: true})
 		_, byTime := c.ReadAccount(t.Context(), client.AccountRead{Account: "north.ana", Limit: 1, Before: later})
 		_, _, remaining := c.GetRemaining(t.Context(), client.Key{Market: "north.final", Account: "ana", RequestID: "b"})
-		for i, err := range []error{exclusion, backwards, byTime, remaining} {
+		errs := []error{exclusion, backwards, byTime, remaining}
+		inBulk := []client.Request{
+			client.AccountChange{Account: "north.ana", Status: client.AccountExcluded, Until: later},
+			client.AccountRead{Account: "north.ana", Limit: 1, Since: later},
+		}
+		err := c.SendAll(t.Context(), slices.Values(inBulk), func(_ client.Request, r client.Result) error {
+			errs = append(errs, r.Err)
+			return nil
+		})
+		if err != nil || len(errs) != 6 {
+			t.Fatalf("SendAll got %v, after %d results in all", err, len(errs))
+		}
+		for i, err := range errs {
 			if !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "nothing was sent") {
 				t.Errorf("call %d got %v", i, err)
 			}

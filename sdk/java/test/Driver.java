@@ -1,3 +1,4 @@
+import com.google.protobuf.Timestamp;
 import com.kestrelodds.homeward.Cluster;
 import com.kestrelodds.homeward.FeedReader;
 import com.kestrelodds.homeward.Homeward;
@@ -159,11 +160,14 @@ public final class Driver {
       case "deposit":
       case "withdraw":
       case "exclude":
+      case "exclude-until":
       case "limit":
       case "settle-entry":
         return describe(writeEntry(words[1], patient(words), key(words), Long.parseLong(words[6])).getEntry());
       case "balance":
-        return "balance " + patient(words).readAccount(ReadAccountRequest.newBuilder().setAccount(words[4]).build()).getBalance();
+      case "newest":
+        ReadAccountRequest read = ReadAccountRequest.newBuilder().setAccount(words[4]).setNewestFirst(words[1].equals("newest")).build();
+        return "balance " + patient(words).readAccount(read).getBalance();
       case "create":
         patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(), creation(words));
         return "created";
@@ -233,6 +237,9 @@ public final class Driver {
       case "exclude":
         return client.setAccountStatus(SetAccountStatusRequest.newBuilder().setAccount(key.account()).setRequestId(id)
             .setStatus(AccountStatus.ACCOUNT_STATUS_EXCLUDED).build());
+      case "exclude-until":
+        return client.setAccountStatus(SetAccountStatusRequest.newBuilder().setAccount(key.account()).setRequestId(id)
+            .setStatus(AccountStatus.ACCOUNT_STATUS_EXCLUDED).setUntil(Timestamp.newBuilder().setSeconds(1L << 32)).build());
       default:
         return client.resolveEntry(DOUBTS.get(id));
     }

@@ -16,6 +16,7 @@ import {
   type WithdrawRequestSchema,
 } from "./gen/homeward/v1/account_pb.js";
 import { BetService, CancelBetRequestSchema, PlaceBetRequestSchema, type ReleaseBetRequestSchema } from "./gen/homeward/v1/bet_pb.js";
+import { ClusterService } from "./gen/homeward/v1/cluster_pb.js";
 import type { Entry } from "./gen/homeward/v1/entry_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import { HaltRequestSchema } from "./gen/homeward/v1/halt_pb.js";
@@ -30,6 +31,7 @@ import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { onlyReads, resolvers, writeOf } from "./kinds.js";
 import { laneOf } from "./lanes.js";
 import { Pacer } from "./pacer.js";
+import { requireNewFields, usesNewFields } from "./protocol.js";
 import { Router } from "./router.js";
 import { onAbort } from "./signals.js";
 import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
@@ -75,6 +77,7 @@ export class Homeward {
   private readonly hedges = new HedgeBudget();
   private readonly calls = new Set<Pick<Call<unknown>, "giveUp">>();
   private readonly closing = new AbortController();
+  private mayUseNewFields = false;
 
   /** Does not wait for any node. */
   constructor(cluster: Cluster, { region, patienceMs = 30_000, hedgeAfterMs = 120, maxInFlight = 50_000 }: Options = {}) {
@@ -253,6 +256,13 @@ export class Homeward {
     this.requireOpen(signal);
     if (key !== undefined) requireExact(method.input, init, key.kind ?? RecordKind.BET);
     const request = snapshot(method.input, init);
+    if (!this.mayUseNewFields && usesNewFields(request)) {
+      const began = performance.now();
+      requireNewFields(await this.read(ClusterService.method.getStatus, {}, { signal, patienceMs, hedgeAfterMs }));
+      this.mayUseNewFields = true;
+      this.requireOpen(signal);
+      patienceMs = Math.max(1, patienceMs - (performance.now() - began));
+    }
     const lane = laneOf(method, request);
     if (this.calls.size >= this.options.maxInFlight + (lane === "stops" ? stopsBeyondBusy : 0)) {
       throw new HomewardError("busy", "too many calls in flight: wait for some to finish");

@@ -93,10 +93,16 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
     }
     case "exclude":
       return describeEntry((await homeward.setAccountStatus({ account, requestId, status: AccountStatus.EXCLUDED }, options)).entry);
+    case "exclude-until": {
+      const change = { account, requestId, status: AccountStatus.EXCLUDED, until: { seconds: 1n << 32n } };
+      return describeEntry((await homeward.setAccountStatus(change, options)).entry);
+    }
     case "settle-entry":
       return describeEntry((await homeward.resolveEntry(doubts.get(requestId) ?? key, options)).entry);
     case "balance":
       return `balance ${(await homeward.readAccount({ account }, options)).balance}`;
+    case "newest":
+      return `balance ${(await homeward.readAccount({ account, newestFirst: true }, options)).balance}`;
     case "get":
       return describe(await homeward.getBet(key, options));
     case "create":

@@ -6,7 +6,7 @@
 //
 //	ID place|resolve|get|create|escrow|suspend|suspend-many|halt PATIENCE_MS MARKET ACCOUNT REQUEST_ID STAKE
 //	ID cancel|release|payout|reverse|remaining|amend|settle PATIENCE_MS MARKET ACCOUNT REQUEST_ID AMOUNT
-//	ID deposit|withdraw|exclude|limit|settle-entry|balance PATIENCE_MS MARKET ACCOUNT REQUEST_ID AMOUNT
+//	ID deposit|withdraw|exclude|exclude-until|limit|settle-entry|balance|newest PATIENCE_MS MARKET ACCOUNT REQUEST_ID AMOUNT
 //	ID read|read-pausing|follow|follow-all CURSOR
 //	ID be-busy TURN_MS
 //	ID go-on|close
@@ -15,6 +15,7 @@
 // A cancel or a release names the bet whose id is its own, up to any colon, and a reversal likewise its payout. A release of 0 is of all
 // that is left. limit sets the daily one on deposits, and amend the largest stake, at version 1. settle resolves the key that the SDK gave with the doubt about that request id,
 // and so does settle-entry. follow-all asks for every kind of record, and for entries. read-pausing waits for go-on after its first page.
+// exclude-until gives the exclusion an end, and newest is balance, read newest first.
 // be-busy keeps a thread at work from then on. In TypeScript that is the only one, and it is held for so long at a time.
 //
 // In the environment, MAX_IN_FLIGHT sets that option, and ALL_ON_LOOPBACK has every host taken for 127.0.0.1. A JVM does that by a file of hosts.

@@ -129,6 +129,7 @@ type puppet struct {
 	removed  atomic.Int32 // So many of the last nodes are no longer listed.
 	decide   func(context.Context) *v1.ItemError
 	statuses atomic.Int32
+	protocol atomic.Uint32 // In force.
 	feed     puppetFeed
 }
 
@@ -202,7 +203,8 @@ func (p *puppet) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest
 	p.statuses.Add(1)
 	routes := []*v1.Route{{Shard: "north/0", Owner: "north-1"}, {Shard: "south/0", Owner: "south-1"}}
 	nodes := p.nodes[:len(p.nodes)-int(p.removed.Load())]
-	return connect.NewResponse(&v1.GetStatusResponse{Node: p.name, Ready: true, ShardsPerHome: 1, Nodes: nodes, Routes: routes}), nil
+	protocol := &v1.Protocol{InForce: p.protocol.Load()}
+	return connect.NewResponse(&v1.GetStatusResponse{Node: p.name, Ready: true, ShardsPerHome: 1, Nodes: nodes, Routes: routes, Protocol: protocol}), nil
 }
 
 func (p *puppet) PlaceBet(ctx context.Context, request *connect.Request[v1.PlaceBetRequest]) (*connect.Response[v1.PlaceBetResponse], error) {

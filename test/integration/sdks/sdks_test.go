@@ -31,6 +31,7 @@ var scenarios = []struct {
 	{"Hedge", hedge},
 	{"Pushback", pushback},
 	{"DeniedRetry", deniedRetry},
+	{"MidUpgrade", midUpgrade},
 	{"NoTokenForAStranger", noTokenForAStranger},
 	{"NoTokenWithoutProof", noTokenWithoutProof},
 	{"StopsGoFirst", stopsGoFirst},

@@ -20,8 +20,8 @@ var (
 	ErrGroup        = errors.New("the message holds a protobuf group, and the API has none")
 )
 
-// BinaryCodec is protobuf's wire format. It does not check that strings are UTF-8,
-// but no valid request holds anything but ASCII.
+// BinaryCodec is protobuf's wire format. It does not check that strings are UTF-8, but no valid request holds anything but ASCII.
+// Like [JSONCodec], it refuses an unknown field: a node that ignored a newer client's would answer another request than was sent.
 type BinaryCodec struct{ apicodec.Binary }
 
 // Unmarshal implements connect.Codec.
@@ -40,11 +40,11 @@ func (c BinaryCodec) unmarshalAny(b []byte, message any) error {
 	return c.Binary.Unmarshal(b, message)
 }
 
-// shape lists the fields of a message that are messages themselves. To ask its descriptor costs nearly as much as decoding does.
+// shape lists the fields of a message. To ask its descriptor costs nearly as much as decoding does.
 type shape struct {
+	name    protoreflect.Name
 	numbers []protowire.Number
-	shapes  []*shape
-	fields  int // Of every kind.
+	shapes  []*shape // Nil for a field that is no message.
 }
 
 var shapes sync.Map // By descriptor.
@@ -63,30 +63,23 @@ func newShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.Full
 		return s
 	}
 	fields := schema.Fields()
-	s := &shape{fields: fields.Len()}
+	s := &shape{name: schema.Name(), shapes: make([]*shape, fields.Len())}
 	begun[schema.FullName()] = s
 	for i := range fields.Len() {
-		if field := fields.Get(i); field.Message() != nil {
-			s.numbers, s.shapes = append(s.numbers, field.Number()), append(s.shapes, newShape(field.Message(), begun))
+		field := fields.Get(i)
+		if s.numbers = append(s.numbers, field.Number()); field.Message() != nil {
+			s.shapes[i] = newShape(field.Message(), begun)
 		}
 	}
 	return s
 }
 
-// field returns nil unless the field is a message.
-func (s *shape) field(number protowire.Number) *shape {
-	if i := slices.Index(s.numbers, number); i >= 0 {
-		return s.shapes[i]
-	}
-	return nil
-}
-
-// checkShape refuses, before it is decoded, a message that would cost far more than its size.
+// checkShape refuses, before it is decoded, a message that has an unknown field, or would cost far more than its size.
 // An empty item is two bytes on the wire and over a hundred in memory. A group is one byte,
 // and the protobuf library skips it by recursion, at a hundred bytes of stack.
 func checkShape(b []byte, schema *shape) error {
 	for count := 0; len(b) > 0; count++ {
-		if count == MaxBatch+schema.fields-1 { // A full list, and each other field once.
+		if count == MaxBatch+len(schema.numbers)-1 { // A full list, and each other field once.
 			return ErrBatchTooLong
 		}
 		number, kind, n := protowire.ConsumeTag(b)
@@ -100,7 +93,11 @@ func checkShape(b []byte, schema *shape) error {
 		if n = protowire.ConsumeFieldValue(number, kind, b); n < 0 {
 			return protowire.ParseError(n)
 		}
-		if field := schema.field(number); field != nil && kind == protowire.BytesType {
+		at := slices.Index(schema.numbers, number)
+		if at < 0 {
+			return fmt.Errorf("this node knows no field %d in a %s: leave it out, or upgrade every node first", number, schema.name)
+		}
+		if field := schema.shapes[at]; field != nil && kind == protowire.BytesType {
 			inner, _ := protowire.ConsumeBytes(b)
 			if err := checkShape(inner, field); err != nil {
 				return err

@@ -76,14 +76,14 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "get":
 		record, err := sdk.GetBet(ctx, key)
 		return describe(record), err
-	case "deposit", "withdraw", "exclude", "limit", "settle-entry":
+	case "deposit", "withdraw", "exclude", "exclude-until", "limit", "settle-entry":
 		receipt, err := writeEntry(ctx, sdk, verb, key, must(strconv.ParseInt(words[4], 10, 64)))
 		return describeEntry(receipt.Entry), err
 	case "remaining":
 		_, remaining, err := sdk.GetRemaining(ctx, key)
 		return fmt.Sprint("remaining ", remaining), err
-	case "balance":
-		account, err := sdk.ReadAccount(ctx, client.AccountRead{Account: key.Account})
+	case "balance", "newest":
+		account, err := sdk.ReadAccount(ctx, client.AccountRead{Account: key.Account, NewestFirst: verb == "newest"})
 		return fmt.Sprint("balance ", account.GetBalance()), err
 	case "create", "create-as-read":
 		var markets []*client.Market
@@ -145,6 +145,8 @@ func writeEntry(ctx context.Context, sdk *client.Client, verb string, key client
 		return sdk.Withdraw(ctx, client.Withdrawal{Account: key.Account, RequestID: key.RequestID, Amount: amount})
 	case "limit":
 		return sdk.SetAccountLimit(ctx, client.LimitChange{Account: key.Account, RequestID: key.RequestID, Kind: client.DepositLimit, Period: client.Daily, Amount: amount})
+	case "exclude-until":
+		return sdk.SetAccountStatus(ctx, client.AccountChange{Account: key.Account, RequestID: key.RequestID, Status: client.AccountExcluded, Until: time.Unix(1<<32, 0)})
 	case "exclude":
 		return sdk.SetAccountStatus(ctx, client.AccountChange{Account: key.Account, RequestID: key.RequestID, Status: client.AccountExcluded})
 	}

@@ -9,10 +9,12 @@ import com.kestrelodds.homeward.v1.AccountServiceGrpc;
 import com.kestrelodds.homeward.v1.AmendMarketRequest;
 import com.kestrelodds.homeward.v1.BetServiceGrpc;
 import com.kestrelodds.homeward.v1.CancelBetRequest;
+import com.kestrelodds.homeward.v1.ClusterServiceGrpc;
 import com.kestrelodds.homeward.v1.DepositRequest;
 import com.kestrelodds.homeward.v1.EntryReceipt;
 import com.kestrelodds.homeward.v1.GetBetRequest;
 import com.kestrelodds.homeward.v1.GetBetResponse;
+import com.kestrelodds.homeward.v1.GetStatusRequest;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.PayOutRequest;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
@@ -268,7 +270,12 @@ public final class Homeward implements AutoCloseable {
       String why = method.getFullMethodName() + " is a stream, or is not safe to repeat: call it at one node, with a stock client";
       return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
     }
-    return session.start(new Call<>(session, options, method, request, effect));
+    Call<Q, R> call = new Call<>(session, options, method, request, effect);
+    if (!session.gate.holdsBack(request)) {
+      return session.start(call);
+    }
+    return readAsync(ClusterServiceGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance())
+        .thenCompose(session.gate::pass).thenCompose(passed -> session.start(call));
   }
 
   private static String newRequestId() {

@@ -14,6 +14,7 @@ final class Session {
 
   final Loop loop = new Loop();
   final HedgeBudget hedges = new HedgeBudget();
+  final ProtocolGate gate = new ProtocolGate();
   final Dialer dialer;
   final Router router;
 
