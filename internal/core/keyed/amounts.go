@@ -7,8 +7,8 @@ import "math/bits"
 // Unlike a map, it holds no pointer for each name, so the garbage collector does not look inside, and
 // its cache misses can be prefetched. The caller supplies the hashes, and the names are compared all the same.
 type Amounts struct {
-	// parts has one table until that is large, and then manyParts. Each grows
-	// by itself, so no Set has to move more than a small share of the cells.
+	// parts has one table until that is large, and then manyParts. Each grows by itself, so no Set has to move more than
+	// a small share of the cells. They fill at the same rate, so their sizes differ: or they would all grow within a moment.
 	parts []part
 	names [][]byte // Chunks of names, each after its length.
 	bytes int
@@ -29,8 +29,9 @@ type amountCell struct {
 const (
 	amountCellSize = 16
 	smallestPart   = 4
-	largestAlone   = 4096
+	largestAlone   = 16 << 10
 	manyParts      = 256
+	smallestOfMany = 64 // The largest has nearly twice as many cells.
 	nameChunkBits  = 16
 )
 
@@ -48,9 +49,12 @@ func (p *part) home(hash uint32) int {
 
 // seek returns the first cell from i on that is empty or has the hash.
 func (p *part) seek(i int, hash uint32) int {
-	for mask := len(p.cells) - 1; ; i++ {
-		if h := p.cells[i&mask].hash; h == hash || h == 0 {
-			return i & mask
+	for ; ; i++ {
+		if i == len(p.cells) {
+			i = 0
+		}
+		if h := p.cells[i].hash; h == hash || h == 0 {
+			return i
 		}
 	}
 }
@@ -127,7 +131,7 @@ func (a *Amounts) filled(p *part) {
 	if len(a.parts) == 1 && len(old) == largestAlone {
 		a.parts = make([]part, manyParts)
 		for i := range a.parts {
-			a.parts[i] = a.newPart(2 * largestAlone / manyParts)
+			a.parts[i] = a.newPart(smallestOfMany + smallestOfMany*i/manyParts)
 		}
 	} else {
 		*p = a.newPart(2 * len(old))

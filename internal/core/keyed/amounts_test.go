@@ -40,3 +40,17 @@ func TestAmountsMatchAMap(t *testing.T) {
 		}
 	}
 }
+
+func TestAmountsGrowEvenly(t *testing.T) {
+	var a Amounts
+	r := rand.New(rand.NewPCG(1, 2))
+	for names := 0; names < 500_000; {
+		before := a.Bytes()
+		for end := names + names/20 + 1; names < end; names++ {
+			a.Set(r.Uint64(), strconv.Itoa(names), 1)
+		}
+		if names > 50_000 && a.Bytes() > before+before/8 {
+			t.Fatalf("a twentieth more names, up to %d, took it from %d bytes to %d", names, before, a.Bytes())
+		}
+	}
+}
