@@ -165,13 +165,25 @@ func (ref *referee) firstBeyond(counts func(*replica) bool) (first shardlog.Poin
 	for p := lastShown(ref); p.Index > 0; p = ref.entries[p].prev {
 		covers := func(v volume.Name) bool { return v.After < p.Index && p.Index <= v.Last }
 		holds := func(r *replica) bool {
-			return r.synced.point(p.Index) == p && !slices.Contains(r.unreadable, p.Index) && !slices.ContainsFunc(stubs[r], covers)
+			onDisk := r.synced.point(p.Index) == p && !slices.Contains(r.unreadable, p.Index) && !slices.ContainsFunc(stubs[r], covers)
+			return onDisk || p == ref.opening && r.opensAtBoot()
 		}
 		if !slices.ContainsFunc(stored, covers) && !slices.ContainsFunc(disks, holds) {
 			first = p
 		}
 	}
 	return first
+}
+
+// opensAtBoot reports whether the replica has yet to sync the first state of a salvaged generation, and has all that the opening
+// entry is made from: the plan, and the end of the log that it keeps. Every boot then makes that entry anew.
+func (r *replica) opensAtBoot() bool {
+	ref, plans := r.referee, &r.disk.plans
+	state, err := shardlog.DecodeState(r.synced.state)
+	if err != nil || state.Epoch >= ref.plan.Epoch || plans.Current.Name() != ref.plan.Name() || plans.Joined {
+		return false
+	}
+	return r.synced.before(ref.opening.Index) == ref.start.End.Point && !slices.Contains(ref.start.Restarts, r.id)
 }
 
 // storedIn lists the shard's volumes in some stores. A file that is spoiled counts, since the nodes take weeks to read a store through.

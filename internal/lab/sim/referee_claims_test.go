@@ -84,3 +84,26 @@ func failBothStores(seed uint64) *cluster {
 	}
 	return c
 }
+
+// The only node with a ledger has applied a salvage's plan, and its disk stalls before it has synced the opening entry.
+// That entry follows from the plan and the log, so the node makes it again after a loss of power.
+func TestAnOpeningEntryThatIsNotYetSyncedIsNoLoss(t *testing.T) {
+	withDice(t, func(s *story) {
+		s.play("cluster 1+1+1 \n bet kept at north-1 \n crash north \n at applied: stall south-1")
+		s.must(s.salvage([]string{"among", "south,witness"}))
+		s.play("run 2s")
+		ref, south := s.c.referees[0], s.nodes("south-1")[0]
+		if r := south.replicas[0]; r.written.end() != ref.opening || r.synced.end() == ref.opening {
+			s.Fatalf("south-1 has written %v and synced %v, so this shows nothing", r.written.end(), r.synced.end())
+		}
+		if s.play("crash south-1"); ref.firstLost().Index > 0 {
+			s.Errorf("entry %v counts as lost", ref.firstLost())
+		}
+		if lost := ref.firstBeyond(func(r *replica) bool { return r.machine != south }); lost.Index == 0 {
+			s.Error("nothing would be lost without south-1")
+		}
+		s.play("heal south-1")
+		s.reopen()
+		s.requireKept("south-1")
+	})
+}
