@@ -115,7 +115,8 @@ With it, `2+2+1/starved@north` makes a bet wait for over 520 ms in 6 of 72 seeds
 In the one that we traced, the starved owner handed over to its starved neighbour, which won by offered votes and stepped down 200 ms later. So the difference may be dice.
 
 We tried `802cff91` without that one line of `tickElection`, and did not keep it. Its other timing showed two failures that the line probably only hides.
-Seed 187 found [a debit dated in the future](limits.md#whose-clock), which is mended. `TestStoresThatHangForgetAndLie/42` could not restore from a store, since a piece failed its checksum. That is not traced.
+Seed 187 found [a debit dated in the future](limits.md#whose-clock), which is mended. `TestStoresThatHangForgetAndLie/42` could not restore from a store, since a piece failed its checksum.
+Nothing was lost: the piece was the last of a history that a salvage had given up, which no node would ever mend, and its epoch could not be read. A receipt for the same head now gives that epoch.
 
 ## Decide again if
 The witness is so far away that 40 ms no longer covers the way to it, or bursts last for longer than 12 s.

@@ -233,3 +233,16 @@ func TestANameHoldsWhileTheDisksLogGrows(t *testing.T) {
 		}
 	}
 }
+
+// No node has that history any more, so none would ever mend the file.
+func TestAReceiptShowsThatADamagedFileIsOfAHistoryThatWasGivenUp(t *testing.T) {
+	first := founded(20)
+	second := first.salvaged(2, 5, 25)
+	for claimed, want := range map[int][]string{20: nil, 12: {busy.String() + ":31-"}} { // Beyond the receipt, it could be any generation's.
+		s := newStore("s").with(first, 0, 12, 20).with(second, 0, 30).claiming(first, claimed).claiming(second, 30)
+		s.files[1].refusal = fs.ErrPermission
+		if log, names, err := restoreDespite(s); err != nil || !volumetest.Same(log, second.entries) || !slices.Equal(names, want) {
+			t.Errorf("with a receipt for %d entries, and without %v, it keeps %d: %v", claimed, names, len(log), err)
+		}
+	}
+}

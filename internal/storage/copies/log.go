@@ -177,14 +177,24 @@ func (l *Log) holdsAny(ctx context.Context, r route, claims []Claim) bool {
 }
 
 // isOfOtherGeneration reports whether a link ends in a history that a salvage gave up, or in a later generation
-// that has claims, and so is a doubt by its own name. One whose epoch cannot be read may be of any.
+// that has claims, and so is a doubt by its own name. One whose epoch is not known may be of any.
 func (l *Log) isOfOtherGeneration(ctx context.Context, k *link) bool {
-	end, known := l.place(ctx, k, k.end.Index)
+	end, known := l.endOf(ctx, k)
 	l.newestEpoch = max(l.newestEpoch, end.Epoch)
 	if generation.Leaps(l.set.epoch, end.Epoch) {
 		return slices.ContainsFunc(l.set.sources, func(s *Source) bool { return slices.ContainsFunc(s.Claims, l.set.isLater) })
 	}
 	return known && generation.Leaps(end.Epoch, l.set.epoch)
+}
+
+// endOf returns the place at which a link ends. If no file can give it, a claim of the very same head still does.
+func (l *Log) endOf(ctx context.Context, k *link) (_ shardlog.Place, known bool) {
+	if end, known := l.place(ctx, k, k.end.Index); known {
+		return end, true
+	} else if claims := l.claims(func(c Claim) bool { return HeadOf(c.End) == k.end }); len(claims) > 0 {
+		return claims[0].End, true
+	}
+	return shardlog.Place{}, false
 }
 
 // beyondGaps returns the last link of each run of files that no branch reaches.
