@@ -33,7 +33,7 @@ An entry's `decidedAt` never decreases along a statement, so replicas count by t
 | --- | --- | --- |
 | Fast, alone | End a period or a cooling-off early | No majority agrees with it, and it dates nothing |
 | Disputed. Entries then get a time that most clocks have reached, which may be a day old | Count a bet in yesterday, or begin a cooling-off that is already over | Whatever turns on time is undecided. Cuts, exclusions, withdrawals and accounts without limits go on |
-| Disputed, after its monotonic clock has jumped ahead too | Date an entry up to an hour ahead, by carrying its peers' readings forward, and so end a period early. A seed found it | A reading is carried forward for a lease at most |
+| Disputed, after its monotonic clock has jumped ahead too | Date an entry ahead, by carrying its peers' readings forward, and so end a period early. A seed found it. After a jump of over an hour it dropped them all, and went by its own clock | A reading is carried forward for a lease at most, and none is too old while a majority is lacking. That is one node's arithmetic, so a table of jumps tests it, and no model |
 | Frozen, with readings that still agree | The same, for a round trip | Rises, reopens, and the deposits and debits that a limit counts wait for new readings, as a `notAfter` does |
 | Fast, with most others | End everything early, and hold the account in that period | Nothing can tell. An exclusion's end is judged by the clock and not by `decidedAt`, so an earlier jump does not shorten it |
 

@@ -61,14 +61,18 @@ func (cs WallClocks) Outvoted(members quorum.Members, node topology.NodeID) bool
 func (cs WallClocks) Reached(members quorum.Members, now Instant) time.Duration {
 	latestFirst := slices.SortedFunc(slices.Values(cs), func(a, b WallClock) int { return cmp.Compare(b.Offset, a.Offset) })
 	count := 1
-	isAmongThem := func(n topology.NodeID) bool {
-		_, found := WallClocks(latestFirst[:count]).of(n)
-		return found
-	}
-	for count < len(cs) && !members.Majority(isAmongThem) {
+	for count < len(cs) && !WallClocks(latestFirst[:count]).Cover(members) {
 		count++
 	}
 	return latestFirst[count-1].Offset + time.Duration(now)
+}
+
+// Cover reports whether the clocks of a majority of the voters are among these.
+func (cs WallClocks) Cover(members quorum.Members) bool {
+	return members.Majority(func(n topology.NodeID) bool {
+		_, found := cs.of(n)
+		return found
+	})
 }
 
 func (cs WallClocks) of(node topology.NodeID) (WallClock, bool) {

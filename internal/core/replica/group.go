@@ -424,6 +424,9 @@ func (g *group) decisionTime() (now schema.Micros, agreed bool) {
 		return g.now.Wall, true
 	}
 	clocks := g.wallClocks(time.Hour)
+	if !clocks.Cover(g.members) { // An owner hears a majority, so its monotonic clock has jumped, and the readings only look old.
+		clocks = g.wallClocks(math.MaxInt64)
+	}
 	for i, c := range clocks {
 		if c.Node != g.self.node { // A reading is carried forward for a lease at most, since the monotonic clock may have jumped too.
 			clocks[i].Offset -= max(0, g.now.Mono.Since(g.node(c.Node).ClockAt)-g.cfg.Lease)

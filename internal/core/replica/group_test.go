@@ -37,12 +37,16 @@ func TestWhoseClocksAnOwnerGoesBy(t *testing.T) {
 
 // A limit's period goes by the date of its account's newest entry, which never moves back.
 func TestAJumpOfItsOwnClocksDatesNothingInTheFuture(t *testing.T) {
-	const jump = 30 * time.Minute
-	r := newOwnerRig(t)
-	trueTime := r.now.Wall
-	r.now.Mono, r.now.Wall = r.now.Mono.Add(jump), r.now.Wall+schema.Micros(jump.Microseconds())
-	r.Observe(r.now)
-	if date, _ := r.group.decisionTime(); (date - trueTime).SinceUnixEpoch() > r.cfg.Lease {
-		t.Errorf("it dates entries %v ahead", (date - trueTime).SinceUnixEpoch())
+	jumps := []time.Duration{0, 100 * time.Millisecond, time.Second, 30 * time.Minute, time.Hour, 48 * time.Hour}
+	for _, mono := range jumps {
+		for _, wall := range jumps {
+			r := newOwnerRig(t)
+			trueTime := r.now.Wall
+			r.now.Mono, r.now.Wall = r.now.Mono.Add(mono), r.now.Wall+schema.Micros(wall.Microseconds())
+			r.Observe(r.now)
+			if date, _ := r.group.decisionTime(); (date - trueTime).SinceUnixEpoch().Abs() > r.cfg.Lease {
+				t.Errorf("after jumps of %v and %v, it dates entries %v ahead", mono, wall, (date - trueTime).SinceUnixEpoch())
+			}
+		}
 	}
 }

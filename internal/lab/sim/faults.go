@@ -174,7 +174,7 @@ func (s *storm) loseMessages(*machine) {
 }
 
 func (s *storm) upsetClock(n *machine) {
-	jump, rate := pick(s.dice, 0, 0, s.between(10*ms, time.Hour)), pick[int64](s.dice, 0, 30, 80, 100, 130, 300)
+	jump, rate := pick(s.dice, 0, 0, s.between(10*ms, 2*time.Hour)), pick[int64](s.dice, 0, 30, 80, 100, 130, 300)
 	s.logf("%v's clock jumps by %v, and runs at %d%%", n.id, jump, rate)
 	n.setClock(jump, rate)
 	n.skewClock(pick(s.dice, s.upTo(2*time.Second)-time.Second, time.Hour, -time.Hour))
