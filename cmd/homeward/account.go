@@ -47,7 +47,8 @@ A file is CSV, with a header that names the columns ` + payments.Header + `. Not
 is sent unless every line is valid, and the amounts add up to --total. Nor is it if a line
 may be an earlier deposit whose request id a spreadsheet has changed. So that this shows, give
 every copy of a file the same --batch, even if it was edited, and each other file its own. It
-is safe to stop, and to run again. --timeout then applies to each deposit.`,
+is safe to stop, and to run again. --timeout then applies to each deposit. If an exclusion
+or a limit rejects a line, it makes the others, names that one, and exits 1.`,
 		Example: `  homeward account deposit north.ana 5000 --request-id card-8841
   homeward account deposit --file balances.csv --batch old-wallet --total 1250000`,
 	}
@@ -92,13 +93,26 @@ func (f *requestFlags) depositFile(cmd *cobra.Command, batch, path string, sourc
 		if err != nil {
 			return err
 		}
-		if f.json {
-			return printAsJSON(cmd.OutOrStdout(), made)
+		if err := f.printDeposited(cmd.OutOrStdout(), made); err != nil || len(made.Rejected) == 0 {
+			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "every line is deposited, by this run or an earlier one: %d in %s, which opened %s\n",
-			made.Amount, words.Count(made.Deposits, "deposit"), words.Count(made.Opened, "account"))
-		return err
+		return fmt.Errorf("the ledger has rejected %s, which is final: give that money back, or list it under new request ids once its accounts can take it",
+			words.Count(len(made.Rejected), "line"))
 	})
+}
+
+func (f *requestFlags) printDeposited(w io.Writer, made payments.Deposited) error {
+	if f.json {
+		return printAsJSON(w, made)
+	}
+	which := "every line"
+	for _, r := range made.Rejected {
+		which = "every other line"
+		fmt.Fprintf(w, "line %d: the deposit %s of %d to %s was rejected with %s\n", r.Line, r.RequestID, r.Amount, r.Account, r.Reason)
+	}
+	_, err := fmt.Fprintf(w, "%s is deposited, by this run or an earlier one: %d in %s, which opened %s\n",
+		which, made.Amount, words.Count(made.Deposits, "deposit"), words.Count(made.Opened, "account"))
+	return err
 }
 
 func newAccountWithdraw(f *requestFlags) *cobra.Command {

@@ -83,6 +83,10 @@ func (f *Deposits) lookUpKeys(ctx context.Context, c *client.Client, accounts ma
 		if e.Kind != pb.EntryKind_ENTRY_KIND_DEPOSIT && e.Outcome != client.Aborted {
 			return fmt.Errorf("line %d: %s has used the request id %s for an entry of %v: give the deposit another", f.rows[f.byKey[k]].line, k.account, k.requestID, e.Kind)
 		}
+		if f.noteRejection(e.Entry) {
+			f.rows[f.byKey[k]].paid = true
+			return nil
+		}
 		return f.notePaid(payment{k, e.Amount}, e)
 	})
 }

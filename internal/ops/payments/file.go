@@ -44,7 +44,7 @@ type row struct {
 	key
 	amount int64
 	line   int
-	paid   bool // By an earlier run.
+	paid   bool // By an earlier run, or else rejected by it. Either way, it can repeat no payment.
 }
 
 // readFile reads a file as a spreadsheet saves it. An error names its line.
