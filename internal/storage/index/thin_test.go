@@ -37,6 +37,7 @@ func FuzzThinning(f *testing.F) {
 	for seed := range uint64(6) {
 		f.Add(seed, uint8(1+3*seed), uint8(seed%3*20))
 	}
+	f.Add(uint64(154), uint8(0), uint8(15)) // One of its searches reads hundreds of volumes.
 	f.Fuzz(func(t *testing.T, seed uint64, maxBatch, maxJobs uint8) {
 		s := ledgertest.Scenario{Seed: seed, Requests: 1000, MaxBatch: 1 + int(maxBatch%20), MaxJobs: int(maxJobs), Funds: seed%2 == 1}
 		if seed%5 >= 3 {

@@ -71,9 +71,14 @@ func (l *Log) ReadSpan(span ledger.Span, visit func(uint64, topology.Epoch, []by
 
 var errStoreDown = fmt.Errorf("%w: the store is down", ledger.ErrMending)
 
+// maxFailedReads bounds a scenario's time, and few reach it. A job that fails starts again,
+// and one that reads 400 volumes would need 25,000 tries to get through by luck.
+const maxFailedReads = 2000
+
 // readVolume fails now and then, until the scenario has sent its last request.
 func (r *replica) readVolume() error {
-	if r.checkRead(); !r.calm && r.luck.IntN(40) == 0 {
+	if r.checkRead(); !r.calm && r.failedReads < maxFailedReads && r.luck.IntN(40) == 0 {
+		r.failedReads++
 		return errStoreDown
 	}
 	return nil
