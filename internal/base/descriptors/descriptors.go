@@ -1,6 +1,6 @@
 // Package descriptors shares out the process's limit on open files.
 //
-// The log's segments and the peer port's strangers have an eighth each. The index and the peers take
+// The log's segments and the peer port's strangers have an eighth each, and volumes a quarter of that. The index and the peers take
 // what they need. Clients may fill what is left up to three quarters of the limit, and give way
 // as the rest grows. The last quarter is for what the node opens before they have done so.
 package descriptors

@@ -709,7 +709,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Go on reading a damaged file that was replaced", "storage/segment/heal.go",
-		"\tl.files.drop(s.number)\n",
+		"\tl.files.Drop(s.number)\n",
 		"",
 	},
 	{

@@ -36,7 +36,7 @@ func (c *check) step(buf []byte) (sound bool) {
 	case at < r.stateAt():
 		sound = read(r.stateAt(), r.pageSize)
 		for ; sound && len(buf) > 0; buf, at = buf[r.pageSize:], at+r.pageSize {
-			_, err := r.verifyPage(buf[:r.pageSize], at/r.pageSize)
+			_, _, err := r.openPage(buf[:r.pageSize], at/r.pageSize, new(items), noKeys)
 			sound = err == nil
 		}
 		return sound

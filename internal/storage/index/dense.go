@@ -39,42 +39,26 @@ func appendDense(b []byte, leaf items) []byte {
 // keyRange includes both of its ends.
 type keyRange struct{ first, last uint64 }
 
-var allKeys = keyRange{0, math.MaxUint64}
+var allKeys, noKeys = keyRange{0, math.MaxUint64}, keyRange{1, 0}
 
 // expand is the inverse of appendDense, for the first bytes of the rest of a page. The page's
 // checksum comes after those, so a whole word can be loaded wherever a distance starts.
-func expand(leaf items, rest []byte, size int, wanted keyRange) items {
-	var key uint64
-	for at := 0; at < size; {
-		valueSize, n, distance := denseHeader(rest[at:])
-		key += distance
-		at += 1 + int(n)
-		if key > wanted.last {
-			break
-		}
-		if key >= wanted.first {
-			leaf = append(append(wire.Word(leaf, key), valueSize), rest[at:][:valueSize]...)
-		}
-		at += int(valueSize)
-	}
-	return leaf
-}
-
-func denseHeader(item []byte) (valueSize, distanceSize byte, distance uint64) {
-	valueSize, distanceSize = item[0]>>4, item[0]&15
-	return valueSize, distanceSize, binary.LittleEndian.Uint64(item[1:]) & (1<<(8*distanceSize) - 1)
-}
-
-// wellFormedDense takes what expand does, and reports whether the items fill exactly size bytes, and their keys never wrap around.
-func wellFormedDense(rest []byte, size int) bool {
+//
+// It walks every item, wanted or not, and reports whether they fill exactly size bytes and their keys never wrap around.
+func expand(leaf items, rest []byte, size int, wanted keyRange) (_ items, wellFormed bool) {
 	var key uint64
 	at := 0
 	for at < size {
-		valueSize, n, distance := denseHeader(rest[at:])
-		if n > wordSize || key+distance < key {
-			return false
+		item := (*[1 + wordSize]byte)(rest[at:])
+		valueSize, n := item[0]>>4, item[0]&15
+		distance := binary.LittleEndian.Uint64(item[1:]) & (1<<(8*n) - 1)
+		key, at = key+distance, at+1+int(n+valueSize)
+		if n > wordSize || key < distance || at > size {
+			return leaf, false
 		}
-		key, at = key+distance, at+1+int(n)+int(valueSize)
+		if wanted.first <= key && key <= wanted.last {
+			leaf = append(append(wire.Word(leaf, key), valueSize), rest[at-int(valueSize):at]...)
+		}
 	}
-	return at == size
+	return leaf, true
 }

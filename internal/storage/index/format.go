@@ -77,14 +77,9 @@ var errChecksum = errors.New("wrong checksum")
 // items is what is left to read of a page.
 type items []byte
 
-// parsePage splits a page whose checksum has been verified, and sliced off. The wanted items of a dense leaf are expanded into scratch.
-func parsePage(page []byte, scratch *items, wanted keyRange) (level byte, _ items) {
-	level, size := page[0], int(binary.LittleEndian.Uint16(page[1:]))
-	if level != denseLeaf {
-		return level, page[pageHeaderSize:][:size]
-	}
-	*scratch = expand((*scratch)[:0], page[pageHeaderSize:len(page)+wordSize], size, wanted)
-	return 0, *scratch
+// parsePage splits a page that has been verified, and is not a dense leaf.
+func parsePage(page []byte) (level byte, _ items) {
+	return page[0], page[pageHeaderSize:][:binary.LittleEndian.Uint16(page[1:])]
 }
 
 func (it items) key() uint64   { return binary.LittleEndian.Uint64(it) }

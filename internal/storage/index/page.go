@@ -17,25 +17,30 @@ var (
 	errRowCutShort = errors.New("a row lacks its last piece")
 )
 
-// verifyPage checks the page with a number, and returns it without its checksum.
-func (f *footer) verifyPage(whole []byte, number uint64) ([]byte, error) {
-	page, err := f.verify(whole, number*f.pageSize)
-	if err == nil && !wellFormed(whole, number) {
-		return nil, fmt.Errorf("%w at byte %d", errMalformed, number*f.pageSize)
+// openPage checks the page with a number, and returns its level and its items. Of a dense
+// leaf it returns only those that are wanted, expanded into scratch.
+func (f *footer) openPage(whole []byte, number uint64, scratch *items, wanted keyRange) (level byte, all items, err error) {
+	if _, err := f.verify(whole, number*f.pageSize); err != nil {
+		return 0, nil, err
 	}
-	return page, err
+	size, rest := int(binary.LittleEndian.Uint16(whole[1:])), whole[pageHeaderSize:]
+	ok := 0 < size && size <= len(rest)-wordSize
+	if ok && whole[0] == denseLeaf {
+		*scratch, ok = expand((*scratch)[:0], rest, size, wanted)
+		all = *scratch
+	} else if ok {
+		level, all = parsePage(whole)
+		ok = wellFormed(level, all, number)
+	}
+	if !ok {
+		return 0, nil, fmt.Errorf("%w at byte %d", errMalformed, number*f.pageSize)
+	}
+	return level, all, nil
 }
 
-func wellFormed(whole []byte, number uint64) bool {
-	level, size, rest := whole[0], int(binary.LittleEndian.Uint16(whole[1:])), whole[pageHeaderSize:]
-	if size == 0 || size > len(rest)-wordSize {
-		return false
-	}
-	if level == denseLeaf {
-		return wellFormedDense(rest, size)
-	}
+func wellFormed(level byte, all items, number uint64) bool {
 	var last uint64
-	for it := items(rest[:size]); len(it) > 0; last, it = it.key(), it.next() {
+	for it := all; len(it) > 0; last, it = it.key(), it.next() {
 		if !it.hasWholeItem() || it.key() < last {
 			return false
 		}

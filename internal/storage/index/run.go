@@ -81,17 +81,18 @@ func (r *run) readFooter() error {
 	return nil
 }
 
-func (r *run) readPage(number uint64, buf []byte) (page []byte, err error) {
+// readPage reads a page into buf, and opens it.
+func (r *run) readPage(number uint64, buf []byte, scratch *items, wanted keyRange) (all items, err error) {
 	if err, bad := r.badPages.Load(number); bad {
 		return nil, err.(error)
 	}
 	if _, err = r.file.ReadAt(buf, int64(number*r.pageSize)); err == nil {
-		page, err = r.verifyPage(buf, number)
+		_, all, err = r.openPage(buf, number, scratch, wanted)
 	}
 	if err != nil {
 		r.badPages.Store(number, err)
 	}
-	return page, err
+	return all, err
 }
 
 // markDamaged has Scrub rebuild a run that could not be read, and returns the error to report.
@@ -171,11 +172,11 @@ func (c *cursor) nextLeaf(last uint64) error {
 				return c.run.markDamaged(err)
 			}
 		}
-		page, err := c.run.verifyPage(c.pages[:size], c.unread.first)
+		level, items, err := c.run.openPage(c.pages[:size], c.unread.first, &c.scratch, allKeys)
 		if err != nil {
 			return c.run.markDamaged(err)
 		}
-		if level, items := parsePage(page, &c.scratch, allKeys); level == 0 {
+		if level == 0 {
 			c.items = items
 		}
 		c.pages = c.pages[size:]

@@ -64,13 +64,16 @@ func (s *seek) inner(number uint64) error {
 	// then leave in the order in which they came, and a hot one is read again now and then.
 	page, cached := s.run.store.pages.Peek(pageID{s.run, number})
 	if !cached {
-		var err error
-		if page, err = s.read(number, nil); page == nil {
+		if !s.mayRead() {
+			return nil
+		}
+		page = make([]byte, s.run.pageSize)
+		if _, err := s.run.readPage(number, page, new(items), noKeys); err != nil {
 			return err
 		}
 		s.run.store.pages.Add(pageID{s.run, number}, page)
 	}
-	level, children := parsePage(page, nil, allKeys)
+	level, children := parsePage(page)
 	for len(children) > 0 && !s.passed(children.key()) {
 		child := children
 		// Keys can repeat, so a child may end with the key that the next one starts with.
@@ -93,14 +96,14 @@ func (s *seek) inner(number uint64) error {
 
 // leaf visits the wanted items of a leaf. Leaves are left to the kernel to cache.
 func (s *seek) leaf(number uint64) error {
+	if !s.mayRead() {
+		return nil
+	}
 	buf := leafBuffers.Get().(*leafBuffer)
 	defer leafBuffers.Put(buf)
-	page, err := s.read(number, buf.page[:s.run.pageSize])
-	if page == nil {
-		return err
-	}
 	wanted := keyRange{s.starts[0], s.starts[len(s.starts)-1] + s.width}
-	for _, items := parsePage(page, &buf.scratch, wanted); len(items) > 0 && !s.passed(items.key()); items = items.next() {
+	items, err := s.run.readPage(number, buf.page[:s.run.pageSize], &buf.scratch, wanted)
+	for ; len(items) > 0 && !s.passed(items.key()); items = items.next() {
 		switch value := items.value(); {
 		case items.key() < s.starts[0]:
 		case s.run.continues(value):
@@ -110,16 +113,11 @@ func (s *seek) leaf(number uint64) error {
 			s.pieces = nil
 		}
 	}
-	return nil
+	return err
 }
 
-// read reads a page into buf, or into new memory if that is nil. It returns nil if the seek may not read.
-func (s *seek) read(number uint64, buf []byte) ([]byte, error) {
-	if s.stopped = s.visit == nil; s.stopped {
-		return nil, nil
-	}
-	if buf == nil {
-		buf = make([]byte, s.run.pageSize)
-	}
-	return s.run.readPage(number, buf)
+// mayRead stops a seek that may not.
+func (s *seek) mayRead() bool {
+	s.stopped = s.visit == nil
+	return !s.stopped
 }

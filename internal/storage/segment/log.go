@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // maxKeptBuffer bounds the memory that one large append leaves behind.
@@ -21,7 +22,7 @@ const maxKeptBuffer = 8 << 20
 type Log struct {
 	dir    directory
 	tuning Tuning
-	files  *fileCache
+	files  *files.Cache[uint64]
 	mark   atomic.Uint64
 
 	rollMu      sync.Mutex    // Held by each step of a roll. Taken before appendMu.
@@ -179,6 +180,6 @@ func (l *Log) Bytes(except ...topology.ShardID) int64 {
 func (l *Log) Close() error {
 	l.tasks.Close()
 	l.scrubber.closeSegment()
-	l.files.close()
+	l.files.Clear()
 	return errors.Join(l.finishRoll(), l.tail.file.Close())
 }

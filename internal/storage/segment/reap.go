@@ -25,7 +25,7 @@ func (l *Log) reapStep() {
 }
 
 func (l *Log) remove(number uint64) (freed int64) {
-	l.files.drop(number)
+	l.files.Drop(number)
 	info, err := l.dir.FS.Stat(l.dir.path(number))
 	if err == nil {
 		freed, err = info.Size(), l.dir.FS.Remove(l.dir.path(number))

@@ -24,7 +24,7 @@ func (l *Log) rollStep() {
 	case l.rollDue():
 		err = l.beginRoll()
 		if files.OutOfDescriptors(err) && l.failure() == nil { // No manifest was begun, so the tail can go on growing.
-			l.files.close()
+			l.files.Clear()
 			l.roller.Schedule(descriptorPause)
 			return
 		}

@@ -402,8 +402,8 @@ func TestMoreSegmentsThanOpenFiles(t *testing.T) {
 		f.add(busy, 200)
 		f.expectEntries(busy, 2000)
 		inMemory := slices.IndexFunc(f.replicas[busy].spans, func(s span) bool { return s.slots != nil })
-		if len(f.files.open) > 2 || inMemory != len(f.older) {
-			t.Fatalf("%d files are open, and offsets are in memory from segment %d of %d", len(f.files.open), inMemory, len(f.older))
+		if f.files.Len() > 2 || inMemory != len(f.older) {
+			t.Fatalf("%d files are open, and offsets are in memory from segment %d of %d", f.files.Len(), inMemory, len(f.older))
 		}
 	})
 }

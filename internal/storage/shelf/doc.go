@@ -28,6 +28,6 @@
 //
 // # Costs
 //
-// One file is written at a time, a step at a time. No file is kept open between reads. Memory holds about 150 bytes
+// One file is written at a time, a step at a time. Up to 128 stay open, for retries. Memory holds about 150 bytes
 // for each file, a bounded cache of footers, and the keys of the volume that is being written.
 package shelf

@@ -13,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/kestrel-odds/homeward/internal/base/descriptors"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
@@ -40,6 +41,7 @@ func Open(log *segment.Log, o Options) (*Shelf, error) {
 		wanted: map[topology.ShardID]uint64{}, evicted: map[topology.ShardID]uint64{}, listed: map[topology.ShardID]uint64{},
 		strays: map[topology.ShardID]volume.Name{}, holes: map[topology.ShardID]holes{},
 	}
+	s.picked = files.NewCache(max(descriptors.Share(512)/4, 1), func(f *file) (files.File, error) { return s.FS.Open(s.path(f)) })
 	s.worker.init(s)
 	s.scrubber.init(s)
 	aside := sync.OnceValues(o.NewAside)

@@ -125,20 +125,37 @@ func (v View) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shardlog
 	case f.Stub:
 		return v.readEvicted(f, lo, hi, maxBytes)
 	}
-	err = v.use(f, func(r *volume.Reader) error {
+	use := v.use
+	if v.only != nil {
+		use = v.useAgain
+	}
+	err = use(f, func(r *volume.Reader) error {
 		entries, err = v.decode(r, lo, sound, maxBytes)
 		return err
 	})
 	return entries, err
 }
 
-// use opens a file for one read. That costs little beside decompressing a block, and needs no cache of descriptors.
+// use opens a file for one read. That costs little beside decoding a whole block.
 func (s *Shelf) use(f *file, read func(*volume.Reader) error) error {
 	handle, err := s.FS.Open(s.path(f))
 	if err != nil {
 		return err
 	}
 	defer handle.Close()
+	return s.readThrough(handle, f, read)
+}
+
+// useAgain is use for a Pick, which takes less time than opening the file would. So the last few files stay open.
+func (s *Shelf) useAgain(f *file, read func(*volume.Reader) error) error {
+	err := s.picked.Use(f, func(handle files.File) error { return s.readThrough(handle, f, read) })
+	if err != nil || s.closed.Load() || !s.lists(f) { // It may have been opened just after it was dropped.
+		s.picked.Drop(f)
+	}
+	return err
+}
+
+func (s *Shelf) readThrough(handle files.File, f *file, read func(*volume.Reader) error) (err error) {
 	r, cached := s.footers.Get(f)
 	if !cached {
 		if r, err = s.readFooter(f, handle); err != nil {
@@ -177,6 +194,7 @@ func (s *Shelf) explain(f *file, cause error) error {
 	case errors.Is(cause, shardlog.ErrReadLater):
 		return cause
 	case files.OutOfDescriptors(err):
+		s.picked.Clear()
 		return fmt.Errorf("%w: %w", shardlog.ErrReadLater, err)
 	case !errors.Is(err, segment.ErrDamaged):
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -22,6 +23,8 @@ type Shelf struct {
 	log     *segment.Log
 	footers *lru.Cache[*file, *volume.Reader]
 	stubs   *lru.Cache[*file, *volume.Stub]
+	picked  *files.Cache[*file] // See useAgain.
+	closed  atomic.Bool
 
 	tasks    *background.Group
 	worker   worker
@@ -130,6 +133,11 @@ func (s *Shelf) lists(f *file) bool { return s.find(f.shard, f.Last) == f }
 
 // replace puts some files in the place of all that overlap a range, and returns those.
 func (s *Shelf) replace(id topology.ShardID, entries volume.Range, with ...*file) (old chain) {
+	defer func() {
+		for _, f := range old {
+			s.picked.Drop(f)
+		}
+	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.chains[id]
@@ -167,6 +175,8 @@ func (s *Shelf) Bytes() int64 {
 // Close abandons the file that is being written, and ends all background work. Reads may go on. It may be called again.
 func (s *Shelf) Close() {
 	s.tasks.Close()
+	s.closed.Store(true)
+	s.picked.Clear()
 	s.closing.Do(func() {
 		s.worker.abandon()
 		s.scrubber.closeFile()

@@ -158,8 +158,20 @@ func (t *task) begin() error {
 	}
 	t.out = bufio.NewWriterSize(files.WriteThrough{File: t.handle}, s.Tuning.StepBytes)
 	t.writer = volume.NewWriter(t.out, t.shard, prev, t.name.Whole)
-	t.writer.BlockBytes = s.Tuning.BlockBytes
+	t.writer.BlockBytes, t.writer.Layout = s.Tuning.BlockBytes, t.layout()
 	return t.copy()
+}
+
+// layout spends room on pieces, if there is plenty. They hold the newest history, which is where
+// retries look. They are also what a rebuild waits for, and they last only until their volume ends.
+func (t *task) layout() volume.Layout {
+	s := t.shelf
+	room := s.Space()
+	room.Free -= s.Tuning.VolumeBytes / 4 * int64(len(s.log.Shards())) // The most that all of its pieces could then add.
+	if t.name.Whole || room.Size != 0 && room.NearlyFull() {
+		return volume.Sliced
+	}
+	return volume.Quick
 }
 
 func (t *task) copy() error {

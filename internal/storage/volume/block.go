@@ -20,6 +20,7 @@ import (
 //
 // Each entry puts in the column of heads its epoch less the one before, its form, and unless it is
 // empty its kind. Its body goes where columns.go says. Its hash is not stored, but computed again.
+// For a large entry, see slices.go.
 
 // The forms of an entry.
 const (
@@ -33,26 +34,32 @@ const minSavedBytes = 24
 
 // Each coder is used by one caller at a time, and so starts no goroutine.
 var (
-	encoders = sync.Pool{New: func() any {
-		e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
-		invariant.Must(err)
-		return e
-	}}
-	decoders = sync.Pool{New: func() any {
+	encoders      = encodersWith(zstd.WithAllLitEntropyCompression(true))
+	quickEncoders = encodersWith(zstd.WithNoEntropyCompression(true))
+	decoders      = sync.Pool{New: func() any {
 		d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockBytes))
 		invariant.Must(err)
 		return &decoder{zstd: d}
 	}}
 )
 
+func encodersWith(entropy zstd.EOption) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), entropy,
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
+		invariant.Must(err)
+		return e
+	}}
+}
+
 // blockBuilder gathers the entries of one block.
 type blockBuilder struct {
 	splitter
-	prev    shardlog.Place
-	epoch   topology.Epoch
-	bytes   int // Of the entries, counting at least one for each.
-	scratch []byte
+	quick  bool // See Layout.
+	prev   shardlog.Place
+	epoch  topology.Epoch
+	bytes  int                 // Of the entries, counting at least one for each.
+	frames [columnCount][]byte // Scratch space.
 }
 
 // add takes the entry that comes after prev.
@@ -83,21 +90,55 @@ func (b *blockBuilder) add(prev shardlog.Place, e shardlog.Entry) {
 
 // finish appends the block, and begins the next.
 func (b *blockBuilder) finish(block []byte) []byte {
+	encoders := encoders
+	if b.quick {
+		encoders = quickEncoders
+	}
 	encoder := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
-	block = appendPlace(block, b.prev)
-	for _, column := range b.columns {
-		compressed := 0
-		if len(column) > 2*minSavedBytes {
-			if b.scratch = encoder.EncodeAll(column, b.scratch[:0]); len(b.scratch)+minSavedBytes <= len(column) {
-				column, compressed = b.scratch, 1
-			}
-		}
-		block = append(wire.Uint(block, len(column)<<1|compressed), column...)
+	if block = appendPlace(block, b.prev); len(b.cuts) > 0 && len(b.columns[verbatim]) == 0 {
+		block = b.appendSliced(block, encoder)
+	} else {
+		block = b.appendWhole(block, encoder)
 	}
 	b.reset()
 	b.bytes = 0
 	return block
+}
+
+func (b *blockBuilder) appendWhole(block []byte, encoder *zstd.Encoder) []byte {
+	for i, column := range b.columns {
+		compressed := false
+		if len(column) > 2*minSavedBytes {
+			if b.frames[i] = encoder.EncodeAll(column, b.frames[i][:0]); len(b.frames[i])+minSavedBytes <= len(column) {
+				column, compressed = b.frames[i], true
+			}
+		}
+		block = appendColumn(block, column, compressed)
+	}
+	return block
+}
+
+func appendColumn(block, column []byte, compressed bool) []byte {
+	return append(wire.Uint(block, len(column)<<1|int(wire.Flag(compressed, 1))), column...)
+}
+
+// storedColumns are those of a block, or of one of its slices, as they lie in the file.
+type storedColumns [columnCount]storedColumn
+
+type storedColumn struct {
+	bytes      []byte
+	compressed bool
+}
+
+func readBlock(block []byte) (prev shardlog.Place, columns storedColumns, _ error) {
+	r := wire.NewReader(block)
+	prev = readPlace(&r)
+	for i := range columns {
+		header := r.Uint()
+		columns[i] = storedColumn{r.Take(header >> 1), header&1 != 0}
+	}
+	return prev, columns, r.Close()
 }
 
 var (
@@ -112,6 +153,7 @@ type decoder struct {
 	zstd              *zstd.Decoder
 	directory, stored []byte
 	plain             [columnCount][]byte
+	slices            []storedColumns
 
 	block   []byte // The last that was opened, or empty.
 	prev    shardlog.Place
@@ -142,22 +184,27 @@ func (d *decoder) each(block []byte, holds Range, visit func(shardlog.Entry) boo
 	return nil
 }
 
-func (d *decoder) open(block []byte) (prev shardlog.Place, err error) {
-	r := wire.NewReader(block)
-	prev = readPlace(&r)
-	d.reset()
-	for i := range columnCount {
-		header := r.Uint()
-		column := r.Take(header >> 1)
-		if header&1 != 0 {
-			if column, err = d.zstd.DecodeAll(column, d.plain[i][:0]); err != nil {
-				return prev, err
-			}
-			d.plain[i] = column
-		}
-		d.load(i, column)
+func (d *decoder) open(block []byte) (shardlog.Place, error) {
+	prev, columns, err := readBlock(block)
+	if err != nil {
+		return prev, err
 	}
-	return prev, r.Close()
+	return prev, d.unpack(&columns)
+}
+
+// unpack makes the joiner begin on some columns.
+func (d *decoder) unpack(columns *storedColumns) (err error) {
+	d.reset()
+	for i, c := range columns {
+		if c.compressed && len(c.bytes) > 0 {
+			if c.bytes, err = d.zstd.DecodeAll(c.bytes, d.plain[i][:0]); err != nil {
+				return err
+			}
+			d.plain[i] = c.bytes
+		}
+		d.load(i, c.bytes)
+	}
+	return nil
 }
 
 func (d *decoder) decodeNext() (ok bool) {

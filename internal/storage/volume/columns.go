@@ -54,11 +54,13 @@ func (c *context) reset() {
 // splitter deals bodies out into columns.
 type splitter struct {
 	context
+	slicer
 	columns [columnCount][]byte
 }
 
 func (s *splitter) reset() {
 	s.context.reset()
+	s.slicer = slicer{cuts: s.cuts[:0], keyHashes: s.keyHashes[:0]}
 	for i := range s.columns {
 		s.columns[i] = s.columns[i][:0]
 	}
@@ -93,27 +95,31 @@ func (s *splitter) split(body []byte) {
 func (s *splitter) splitRecord(record []byte) {
 	r := wire.NewReader(record)
 	names, tag := readNames(&r)
+	key := record[:r.Offset()]
 	verdict, position := shortest(&r), shortest(&r)
 	if r.Err() != nil {
 		s.putVerbatim(shapes, record)
 		return
 	}
 	tail := record[len(record)-r.Len():]
+	afresh := s.noteKey(key, 1+len(record))
 	s.putShape(len(tail), tag != 0, tag)
 	s.put(verdicts, verdict)
-	if bytes.Equal(names[0], s.names[0]) {
+	if !afresh && bytes.Equal(names[0], s.names[0]) {
 		s.put(steps, position-s.position)
 	} else {
 		s.put(positions, position)
 	}
 	s.position = position
 	for i, name := range names {
-		s.splitName(i, name)
+		s.splitName(i, name, afresh)
 	}
-	column := tails
-	for _, b := range tail {
-		s.columns[column] = append(s.columns[column], b)
-		column = columnAfter(column, b)
+	for i := tails; len(tail) > 0; i++ {
+		column, isLast := s.columns[i], i == columnCount-1
+		for more := true; more && len(tail) > 0; tail = tail[1:] {
+			column, more = append(column, tail[0]), tail[0] >= 0x80 || isLast
+		}
+		s.columns[i] = column
 	}
 }
 
@@ -137,13 +143,17 @@ func (s *splitter) putShape(length int, more bool, n uint64) {
 	s.put(shapes, n)
 }
 
-func (s *splitter) splitName(i int, name []byte) {
-	if bytes.Equal(name, s.names[i]) {
-		s.put(shapes, 0)
-		return
+// splitName takes nothing from the record before, if it is to begin afresh.
+func (s *splitter) splitName(i int, name []byte, afresh bool) {
+	shared := 0
+	if !afresh {
+		if bytes.Equal(name, s.names[i]) {
+			s.put(shapes, 0)
+			return
+		}
+		shared = sharedStem(name, s.names[i])
 	}
-	shared := sharedStem(name, s.names[i])
-	s.putShape(len(name)-shared, shared != s.shared[i], uint64(shared))
+	s.putShape(len(name)-shared, afresh || shared != s.shared[i], uint64(shared))
 	s.columns[markets+i] = append(s.columns[markets+i], name[shared:]...)
 	s.names[i], s.shared[i] = append(s.names[i][:0], name...), shared
 }
@@ -164,9 +174,6 @@ func sharedStem(name, before []byte) (shared int) {
 	}
 	return shared
 }
-
-// columnAfter returns the column of a tail's next byte.
-func columnAfter(column int, b byte) int { return min(column+int(^b>>7), columnCount-1) }
 
 // joiner is the inverse of splitter.
 type joiner struct {
@@ -207,7 +214,7 @@ func (j *joiner) failed() bool {
 func (j *joiner) join() []byte {
 	head := &j.columns[heads]
 	body, count := j.appendHead(j.body[:0])
-	for ; count > 0 && head.Err() == nil; count-- {
+	for ; count > 0 && head.Err() == nil && j.hasRecord(); count-- {
 		if body = wire.Bytes(body, j.joinRecord(j.nextNames())); len(body) > maxBlockBytes {
 			head.Fail()
 		}
@@ -219,12 +226,21 @@ func (j *joiner) join() []byte {
 // appendHead appends what the next body has before its records, and counts those.
 func (j *joiner) appendHead(b []byte) (_ []byte, count uint64) {
 	head := &j.columns[heads]
-	if count = head.UintUpTo(uint64(j.columns[shapes].Len())); count == 0 {
+	if count = head.Uint(); count == 0 {
 		return append(b, j.columns[verbatim].Bytes()...), 0
 	}
 	b = wire.Uint(b, head.Uint())
 	j.time += head.Uint()
 	return wire.Uint(b, j.time), count
+}
+
+// hasRecord is asked before each record that a body should have. It fails the joiner if there is none.
+func (j *joiner) hasRecord() bool {
+	if j.columns[shapes].Len() == 0 {
+		j.columns[shapes].Fail()
+		return false
+	}
+	return true
 }
 
 // nextNames begins the next record, and puts its names and position in the context.
@@ -265,14 +281,16 @@ func (j *joiner) joinRecord(o outline) []byte {
 }
 
 func (j *joiner) appendTail(b []byte, size uint64) []byte {
-	for column := tails; size > 0; size-- {
-		from, at := j.tails[column-tails], j.tailsRead[column-tails]
-		if at == len(from) {
-			j.columns[heads].Fail()
-			break
+	for i := 0; size > 0; i++ {
+		from, at, isLast := j.tails[i], j.tailsRead[i], i == len(j.tails)-1
+		for more := true; more && size > 0; at, size = at+1, size-1 {
+			if at >= len(from) {
+				j.columns[heads].Fail()
+				return b
+			}
+			b, more = append(b, from[at]), from[at] >= 0x80 || isLast
 		}
-		j.tailsRead[column-tails]++
-		b, column = append(b, from[at]), columnAfter(column, from[at])
+		j.tailsRead[i] = at
 	}
 	return b
 }

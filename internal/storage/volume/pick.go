@@ -28,8 +28,14 @@ func (r *Reader) Pick(compute func(decode func()), index uint64, key []byte) (e 
 
 func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e shardlog.Entry, _ error) {
 	d.block = d.block[:0] // The columns will no longer be where each left them.
-	prev, err := d.open(block)
+	prev, columns, err := readBlock(block)
 	if err != nil || prev.Index+1 != holds.First {
+		return e, errUnopened
+	}
+	if e, ok := d.pickFromSlices(prev, &columns, key); ok && e.Index == index {
+		return e, nil
+	}
+	if d.unpack(&columns) != nil {
 		return e, errUnopened
 	}
 	head := &d.columns[heads]
@@ -43,7 +49,7 @@ func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e s
 		} else if e.Index == holds.First && !prev.Hash.Known() { // Its hash comes before its records. See Writer.afterSkip.
 			e.Data = append([]byte{kind}, d.join()...)
 		} else {
-			e.Data = d.appendPicked([]byte{kind}, key)
+			e.Data, _ = d.appendPicked([]byte{kind}, key)
 		}
 	}
 	if d.failed() {
@@ -52,28 +58,47 @@ func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e s
 	return e, nil
 }
 
+// pickFromSlices fails unless it finds the record. No check covers the slices' filters, so only the whole block can say that a key is absent.
+func (d *decoder) pickFromSlices(prev shardlog.Place, columns *storedColumns, key []byte) (e shardlog.Entry, found bool) {
+	r := wire.NewReader(key)
+	if readNames(&r); r.Close() != nil || columns.sliceList() == nil {
+		return e, false
+	}
+	d.slices = columns.slicesFor(key, d.slices[:0])
+	for i := 0; i < len(d.slices) && !found; i++ {
+		slice, head := &d.slices[i], &d.columns[heads]
+		if slice[heads] = columns[heads]; d.unpack(slice) != nil {
+			return e, false
+		}
+		e.Point = shardlog.Point{Index: prev.Index + 1, Epoch: prev.Epoch + topology.Epoch(head.Uint())}
+		head.Uint() // Its form.
+		e.Data, found = d.appendPicked([]byte{byte(head.Uint())}, key)
+	}
+	return e, found && !d.failed()
+}
+
 func (j *joiner) passBody() {
 	_, count := j.appendHead(j.body[:0])
-	for range count {
+	for ; count > 0 && j.hasRecord(); count-- {
 		j.passRecord(j.nextNames())
 	}
 }
 
 // appendPicked appends the next body, as far as its first record that starts with key, and less the records before that.
-func (j *joiner) appendPicked(b, key []byte) []byte {
+func (j *joiner) appendPicked(b, key []byte) (_ []byte, found bool) {
 	r := wire.NewReader(key)
 	sought, _ := readNames(&r)
 	hasNames := r.Err() == nil // Then any record that starts with it has the same.
 	b, count := j.appendHead(b)
-	for range count {
+	for ; count > 0 && j.hasRecord(); count-- {
 		next := j.nextNames()
 		if hasNames && !next.verbatim && !bytes.Equal(j.names[requestName], sought[requestName]) {
 			j.passRecord(next)
 		} else if record := j.joinRecord(next); bytes.HasPrefix(record, key) {
-			return wire.Bytes(b, record)
+			return wire.Bytes(b, record), true
 		}
 	}
-	return b
+	return b, false
 }
 
 // passRecord is joinRecord, and makes nothing.

@@ -3,7 +3,9 @@ package volume
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -66,6 +68,77 @@ func TestAPickFindsWhatTheWholeEntryHas(t *testing.T) {
 	}
 }
 
+// largeEntry has keys whose names repeat, or share a stem, so that most records lean on the one before.
+func largeEntry(log *volumetest.Log, records int) shardlog.Entry {
+	keys := make([]schema.Key, records)
+	for i := range keys {
+		keys[i] = schema.Key{Market: testShard.Pin(fmt.Sprint("$m", i/70)), Account: fmt.Sprint("account-", i/3%50), RequestID: fmt.Sprint("request-", 100_000+i/2*2), Tagged: schema.KindRelease * schema.Kind(i%2)}
+	}
+	log.Abort(keys...)
+	return log.Entries[len(log.Entries)-1]
+}
+
+func TestAPickDecodesOnlyASliceOfALargeEntry(t *testing.T) {
+	t.Run("sliced", func(t *testing.T) { testSlices(t, Sliced) })
+	t.Run("quick", func(t *testing.T) { testSlices(t, Quick) })
+}
+
+func testSlices(t *testing.T, layout Layout) {
+	log := volumetest.NewLog(testShard, 1)
+	log.Grow(3)
+	large := largeEntry(log, 2000)
+	log.Grow(3)
+	r := open(t, packAs(t, layout, log.Entries, DefaultBlockBytes/2))
+	whole, err := r.Entries(1, r.End.Index+1, math.MaxInt)
+	if must(t, errors.Join(err, r.Prove(nil).Run())); !volumetest.Same(whole, log.Entries) {
+		t.Fatal("the entries do not read back")
+	}
+	wantPicks(t, r, large)
+
+	d := decoders.Get().(*decoder)
+	_, records := recordsOf(large)
+	must(t, r.eachBlock(d, large.Index, large.Index, 0, func(block []byte, holds Range) (bool, error) {
+		for i, record := range records {
+			rest := wire.NewReader(record)
+			schema.ReadKey(&rest)
+			key := record[:rest.Offset()]
+			got, err := d.pick(block, holds, large.Index, key)
+			if _, picked := recordsOf(got); err != nil || got.Point != large.Point || len(picked) != 1 || !bytes.Equal(picked[0], record) {
+				t.Fatalf("for record %d it picks %q, %v", i, picked, err)
+			} else if decoded := d.columns[verdicts].Offset() + d.columns[verdicts].Len(); decoded > len(records)/8 {
+				t.Fatalf("for record %d it decodes %d", i, decoded)
+			}
+		}
+		return false, nil
+	}))
+}
+
+// Damage that came before the block's checksum was taken must not hide a record, or change one.
+func TestAWrongListOfSlicesCostsOnlyTime(t *testing.T) {
+	large := largeEntry(volumetest.NewLog(testShard, 1), 60)
+	b := blockBuilder{splitter: splitter{slicer: slicer{sliceBytes: 1000}}}
+	b.add(shardlog.Root, large)
+	block := b.finish(nil)
+	_, columns, err := readBlock(block)
+	list, d := columns.sliceList(), decoders.Get().(*decoder)
+	if must(t, err); len(list) == 0 {
+		t.Fatal("the block has no slices")
+	}
+	_, records := recordsOf(large)
+	for at := range list {
+		list[at] ^= 1
+		for _, record := range records {
+			rest := wire.NewReader(record)
+			schema.ReadKey(&rest)
+			key := record[:rest.Offset()]
+			if got, err := d.pick(block, Range{1, 1}, 1, key); err != nil || firstWith(got, key) != firstWith(large, key) {
+				t.Fatalf("with byte %d changed, it picks %s, %v", at, firstWith(got, key), err)
+			}
+		}
+		list[at] ^= 1
+	}
+}
+
 // BenchmarkRetry reads one bet of an entry of 32 KiB.
 func BenchmarkRetry(b *testing.B) {
 	rng, end := rand.New(rand.NewPCG(1, 2)), shardlog.Root
@@ -93,9 +166,12 @@ func BenchmarkRetry(b *testing.B) {
 			_, _ = r.Entries(i+1, i+2, 0)
 		}
 	})
-	b.Run("picked", func(b *testing.B) {
-		for i := uint64(0); b.Loop(); i = (i + 1) % end.Index {
-			_, _ = r.Pick(atOnce, i+1, keys[i][rng.IntN(len(keys[i]))])
-		}
-	})
+	for layout, name := range [...]string{Smallest: "smallest", Sliced: "sliced", Quick: "quick"} {
+		r := open(b, packAs(b, Layout(layout), entries, DefaultBlockBytes))
+		b.Run("picked/"+name, func(b *testing.B) {
+			for i := uint64(0); b.Loop(); i = (i + 1) % end.Index {
+				_, _ = r.Pick(atOnce, i+1, keys[i][rng.IntN(len(keys[i]))])
+			}
+		})
+	}
 }

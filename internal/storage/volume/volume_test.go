@@ -41,10 +41,14 @@ func upgradedLog(entries int) *volumetest.Log {
 
 // pack lets forge change the writer before it finishes the file, whose checksums are then all good.
 func pack(t testing.TB, entries []shardlog.Entry, blockBytes int, forge ...func(*Writer)) []byte {
+	return packAs(t, Sliced, entries, blockBytes, forge...)
+}
+
+func packAs(t testing.TB, layout Layout, entries []shardlog.Entry, blockBytes int, forge ...func(*Writer)) []byte {
 	t.Helper()
 	var file bytes.Buffer
 	w := NewWriter(&file, testShard, shardlog.Root, true)
-	w.BlockBytes = blockBytes
+	w.BlockBytes, w.Layout = blockBytes, layout
 	for _, e := range entries {
 		must(t, w.Add(e))
 	}
@@ -99,13 +103,15 @@ func FuzzAnyBody(f *testing.F) {
 		for _, body := range [][]byte{second, first} {
 			entries = append(entries, shardlog.Link(entries[len(entries)-1].Place(), 2, body))
 		}
-		r := open(t, pack(t, entries, DefaultBlockBytes))
-		got, err := r.Entries(1, 4, math.MaxInt)
-		if must(t, errors.Join(err, r.Prove(nil).Run())); !volumetest.Same(got, entries) {
-			t.Errorf("got %v for %v", got, entries)
-		}
-		for _, e := range entries {
-			wantPicks(t, r, e)
+		for _, blockBytes := range []int{DefaultBlockBytes, 16} { // The second cuts a body into slices.
+			r := open(t, pack(t, entries, blockBytes))
+			got, err := r.Entries(1, 4, math.MaxInt)
+			if must(t, errors.Join(err, r.Prove(nil).Run())); !volumetest.Same(got, entries) {
+				t.Errorf("got %v for %v", got, entries)
+			}
+			for _, e := range entries {
+				wantPicks(t, r, e)
+			}
 		}
 	})
 }

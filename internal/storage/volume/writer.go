@@ -22,11 +22,24 @@ const (
 	keysPerStep = 16 << 10
 )
 
+// Layout trades a file's size against the cost of a Pick.
+type Layout uint8
+
+const (
+	// Smallest is for a file that is only ever read in order. A Pick decodes all of its entry.
+	Smallest Layout = iota
+	// Sliced bounds a Pick, however large its entry: see slices.go. A hot market's entries take about 7% more.
+	Sliced
+	// Quick also does without entropy coding, whose tables are most of what is left of a Pick. It takes a third more again.
+	Quick
+)
+
 // Writer makes a file from consecutive entries. It holds one block, and for a volume up to 16 bytes for each record.
 // After its first error it writes nothing, and every call returns that error.
 type Writer struct {
-	// BlockBytes may be changed at any time. It is not part of the format.
+	// These may be changed at any time. They are not part of the format.
 	BlockBytes int
+	Layout     Layout
 
 	footer
 	out     io.Writer
@@ -61,13 +74,17 @@ func (w *Writer) Add(e shardlog.Entry) error {
 		w.err = w.afterSkip(e)
 		return w.err
 	}
-	prev := w.End
+	prev, sliceBytes := w.End, w.sliceBytesOf(len(e.Batch()))
+	if sliceBytes > 0 && w.block.bytes > 0 {
+		w.endBlock()
+	}
 	if w.err == nil {
 		w.err = w.add(e)
 	}
 	if w.err != nil {
 		return w.err
 	}
+	w.block.sliceBytes, w.block.quick = sliceBytes, w.Layout == Quick
 	w.block.add(prev, e)
 	if w.buckets != nil {
 		w.blockKeys.add(e, widest, w.blockRefs.count())
