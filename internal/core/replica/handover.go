@@ -226,16 +226,20 @@ func (t *tenure) stepAside() *parting {
 	noHeir := t.now.Mono.Since(t.wellAt) > t.cfg.electionTime()
 	stuck := t.group.node(t.cfg.Self).Stalling && t.lapsed()
 	overslept := t.now.Awake < t.oversleptUntil && t.group.soughtElsewhere()
+	if (noHeir || stuck || overslept) && t.dispensable() {
+		// It names no heir. The others may have begun an election, and a second candidate would split the vote.
+		// They also know better who is running: the reports that it wakes to have waited out its pause.
+		return unfit("its node is slow, and the others can do without it")
+	}
 	if overslept && t.followers.couldElect() {
+		// The others need its vote. A neighbour's report is no proof that it is not starved too by now.
 		ready := func(p *progress) bool {
-			return p.fit && p.seeking && !p.standing.Resting && p.standing.End == lease.LogEnd(t.log.end())
+			elsewhere := p.node.Site() != t.cfg.Self.Site()
+			return elsewhere && p.fit && p.seeking && !p.standing.Resting && p.standing.End == lease.LogEnd(t.log.end())
 		}
 		if heir := t.followers.best(ready); heir != nil {
 			return &parting{heir: heir.node}
 		}
-	}
-	if (noHeir || stuck || overslept) && t.dispensable() {
-		return unfit("its node is slow, and the others can do without it")
 	}
 	return nil
 }

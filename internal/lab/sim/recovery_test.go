@@ -29,12 +29,6 @@ func TestAStarvedOwnerCostsNoBetMoreThanTheLimit(t *testing.T) {
 
 // A starved region is heard now and then, so the witness stands in for it only once the first batch is late.
 func TestAStarvedRegionCostsOneStallAndAStandIn(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long")
-	}
-	if knownissue.StillFails(t, "stepping-aside-is-slower-than-dying", `a bet waited for \d{3}\.\d+ms`) {
-		return
-	}
 	playStarved(t, "2+2+1/starved@north", func(seed uint64, trial *trial, began time.Duration) {
 		if waited := trial.longestWait(began); waited >= waitLimit+trial.standInAfter {
 			t.Errorf("seed %d: a bet waited for %v", seed, waited)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // A starved node often loses its shard before it knows that it is slow. If it stood, it would depose a sound owner.
@@ -17,34 +16,21 @@ func TestAStarvedNodeDoesNotFightForItsShard(t *testing.T) {
 		t.Skip("long")
 	}
 	t.Parallel()
-	wantNoStarvedCandidate(t, "2+2+1/starved@north-1")
-}
-
-func TestAStarvedRegionDoesNotFightForItsShard(t *testing.T) {
-	if testing.Short() {
-		t.Skip("long")
-	}
-	t.Parallel()
-	if knownissue.StillFails(t, "stepping-aside-is-slower-than-dying", `north-2 stood after`) {
-		return
-	}
-	wantNoStarvedCandidate(t, "2+2+1/starved@north")
-}
-
-func wantNoStarvedCandidate(t *testing.T, name string) {
-	cell, _ := FindCell(name)
-	for seed := range uint64(12) {
-		trial := newTrial(cell, seed, nil)
-		began := trial.now
-		trial.onMoment = func(r *replica, m moment) {
-			if m == moment(shard.EventStood) && slices.Contains(trial.saboteur.starving, trial.node(r.id)) {
-				t.Errorf("%s, seed %d: %v stood after %v", name, seed, r.id, trial.now-began)
+	for _, name := range []string{"2+2+1/starved@north-1", "2+2+1/starved@north"} {
+		cell, _ := FindCell(name)
+		for seed := range uint64(12) {
+			trial := newTrial(cell, seed, nil)
+			began := trial.now
+			trial.onMoment = func(r *replica, m moment) {
+				if m == moment(shard.EventStood) && slices.Contains(trial.saboteur.starving, trial.node(r.id)) {
+					t.Errorf("%s, seed %d: %v stood after %v", name, seed, r.id, trial.now-began)
+				}
 			}
-		}
-		trial.saboteur.inflict(cell.faults[0])
-		trial.runFor(2 * time.Second)
-		if trial.violation != nil {
-			t.Fatal(trial.violation)
+			trial.saboteur.inflict(cell.faults[0])
+			trial.runFor(2 * time.Second)
+			if trial.violation != nil {
+				t.Fatal(trial.violation)
+			}
 		}
 	}
 }
