@@ -31,6 +31,7 @@ const (
 	hasTotal
 	isRebuilt // It has no field.
 	hasRefunds
+	isProvisional // Nor has this.
 
 	knownExtras = 1<<iota - 1
 )
@@ -160,7 +161,8 @@ func (s *stored) readReversal(r *wire.Reader) {
 
 func (s *stored) extras() uint8 {
 	return wire.Flag(s.Ref != "", hasRef) | wire.Flag(s.MarketVersion != 0, hasMarketVersion) |
-		wire.Flag(s.NotAfter != 0, hasNotAfter) | wire.Flag(s.statesTotal, hasTotal) | wire.Flag(s.Rebuilt, isRebuilt) | wire.Flag(s.refunds != 0, hasRefunds)
+		wire.Flag(s.NotAfter != 0, hasNotAfter) | wire.Flag(s.statesTotal, hasTotal) | wire.Flag(s.Rebuilt, isRebuilt) |
+		wire.Flag(s.refunds != 0, hasRefunds) | wire.Flag(s.Provisional, isProvisional)
 }
 
 func (s *stored) appendExtras(b []byte) []byte {
@@ -189,7 +191,7 @@ func (s *stored) appendExtras(b []byte) []byte {
 
 func (s *stored) readExtras(r *wire.Reader) {
 	flags := r.UintUpTo(knownExtras)
-	s.Rebuilt = flags&isRebuilt != 0
+	s.Rebuilt, s.Provisional = flags&isRebuilt != 0, flags&isProvisional != 0
 	if flags&hasRef != 0 {
 		s.Ref = schema.ReadID(r)
 	}

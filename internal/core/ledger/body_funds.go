@@ -25,7 +25,7 @@ const resentBit = 1 << 3
 
 // concernsLimits reports whether a record has anything that came with limits.
 func (s *stored) concernsLimits() bool {
-	return s.Op == schema.SetAccountLimit || s.Reason == schema.AccountLimit || s.Until != 0 || s.Resent || s.refunds != 0
+	return s.Op == schema.SetAccountLimit || s.Reason == schema.AccountLimit || s.Until != 0 || s.Resent || s.refunds != 0 || s.Provisional
 }
 
 func (s *stored) appendEntry(b []byte) []byte {

@@ -63,6 +63,8 @@ func (g Guard) judge(a *draftedAccount, req *schema.Request, rec *schema.Record)
 		against = schema.AccountFrozen
 	case (req.Op == schema.Deposit || req.Op == schema.Debit) && a.limits.forbid(req.Op, rec.Amount):
 		against = schema.AccountLimit
+	case req.Op == schema.Debit:
+		rec.Provisional = a.limits.bound(schema.Debit) && !isLateInItsDay(rec.DecidedAt)
 	}
 	switch {
 	case against == 0:
@@ -102,6 +104,30 @@ func (g Guard) TurnsOnClock(req *schema.Request) bool {
 		return req.Status == schema.Open && slices.ContainsFunc(g.draft.stopsOf(req.Account).List(), func(s schema.Stop) bool { return s.Until != 0 })
 	}
 	return false
+}
+
+// LastOfDay is the end of a day in which no debit is provisional, since its bet might well be placed after midnight. It is
+// longer than a debit may stay open. So the market's check of the day holds back no bet that would not be aborted in any case.
+const LastOfDay schema.Micros = 5e6
+
+func isLateInItsDay(t schema.Micros) bool { return t%schema.Day >= schema.Day-LastOfDay }
+
+// NeedsCheckedClock is TurnsOnClock for an owner that cannot tell whether it has been frozen, so that now may be too early.
+//
+// That does not matter to a debit which will be provisional. It would be accepted in any later period too, and if it is
+// counted in the wrong one, then its market does not place the bet, and the stake comes back. See schema.Verdict.EndDay.
+func (g Guard) NeedsCheckedClock(req *schema.Request, now schema.Micros) bool {
+	if req.Op != schema.Debit {
+		return g.TurnsOnClock(req)
+	}
+	a, ls := g.accountAndLimits(req.Account)
+	return ls.bound(schema.Debit) && (isLateInItsDay(max(now, a.time)) || !ls.leaveRoom(req.Sum()))
+}
+
+// LimitsBets reports whether any limit counts an account's debits.
+func (g Guard) LimitsBets(account string) bool {
+	_, ls := g.accountAndLimits(account)
+	return ls.bound(schema.Debit)
 }
 
 // MayLackDeposits reports whether a new deposit meets a limit whose count may have lost deposits that have yet to be sent again.

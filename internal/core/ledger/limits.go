@@ -154,6 +154,13 @@ func (ls limits) forbid(op schema.Op, amount int64) bool {
 	return slices.ContainsFunc(ls, func(l limit) bool { return !l.isRise() && l.bounds(op) && passes(l.amount, l.used, amount) })
 }
 
+// leaveRoom reports whether a debit is within every limit whatever the time. A new period can only take a count to zero, and a rise only helps.
+func (ls limits) leaveRoom(amount int64) bool {
+	return !slices.ContainsFunc(ls, func(l limit) bool {
+		return !l.isRise() && l.bounds(schema.Debit) && passes(l.amount, max(l.used, 0), amount)
+	})
+}
+
 // bound reports whether any limit in force judges a deposit or a debit.
 func (ls limits) bound(op schema.Op) bool {
 	return slices.ContainsFunc(ls, func(l limit) bool { return !l.isRise() && l.bounds(op) && l.amount != schema.NoLimit })

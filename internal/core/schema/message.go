@@ -200,14 +200,20 @@ func readDrawTerms(r *wire.Reader, req *Request) {
 }
 
 // AppendVerdict appends v.
+//
+//	verdict = end-day<<8|reason<<2|outcome stamp
 func AppendVerdict(b []byte, v Verdict) []byte {
-	return AppendStamp(wire.Uint(b, uint8(v.Reason)<<2|uint8(v.Outcome)), v.Stamp)
+	return AppendStamp(wire.Uint(b, uint64(v.EndDay)<<8|uint64(v.Reason)<<2|uint64(v.Outcome)), v.Stamp)
 }
 
 // ReadVerdict reads what AppendVerdict wrote.
 func ReadVerdict(r *wire.Reader) Verdict {
-	both := r.UintUpTo(uint64(LastReason)<<2 | 3)
-	return Verdict{Outcome(both & 3), Reason(both >> 2), ReadStamp(r)}
+	bits := r.UintUpTo(math.MaxInt64/uint64(Day)<<8 - 1)
+	v := Verdict{Outcome(bits & 3), Reason(uint8(bits) >> 2), uint32(bits >> 8), ReadStamp(r)}
+	if v.Reason > LastReason {
+		r.Fail()
+	}
+	return v
 }
 
 func AppendBet(b []byte, bet Bet) []byte {

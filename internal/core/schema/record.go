@@ -11,17 +11,18 @@ import (
 // for ever under its key. Its Kind says which of the fields below matter.
 type Record struct {
 	Key
-	Position   uint64 // Counts its book's records from 1, with no gaps. Zero for a halt, a resume, and the debit of an account with no statement.
-	Epoch      topology.Epoch
-	Outcome    Outcome
-	Reason     Reason // Why it was rejected.
-	Rebuilt    bool   // Reconciling wrote it, from the other half of its transfer. See repair.go.
-	Op         Op     // Only on an entry of KindCashier: what was asked for, or Resolve.
-	Resent     bool   // A deposit was let past a limit or an exclusion, or a withdrawal left a debt: see Request.Resent.
-	LimitTerms        // Of a change of limit.
-	Bet        Bet    // Of a bet that was not aborted, or of its debit, which has the next three terms too.
-	Liability  int64  // What moved from the account to escrow. Zero except on an accepted bet.
-	DecidedAt  Micros // By the owner's clock, but never earlier than the market's record before it.
+	Position    uint64 // Counts its book's records from 1, with no gaps. Zero for a halt, a resume, and the debit of an account with no statement.
+	Epoch       topology.Epoch
+	Outcome     Outcome
+	Reason      Reason // Why it was rejected.
+	Rebuilt     bool   // Reconciling wrote it, from the other half of its transfer. See repair.go.
+	Op          Op     // Only on an entry of KindCashier: what was asked for, or Resolve.
+	Resent      bool   // A deposit was let past a limit or an exclusion, or a withdrawal left a debt: see Request.Resent.
+	Provisional bool   // A limit counts this debit, and its date may not have been checked. See Verdict.EndDay.
+	LimitTerms         // Of a change of limit.
+	Bet         Bet    // Of a bet that was not aborted, or of its debit, which has the next three terms too.
+	Liability   int64  // What moved from the account to escrow. Zero except on an accepted bet.
+	DecidedAt   Micros // By the owner's clock, but never earlier than the market's record before it.
 
 	Ref      string // A bet's, for the operator's own use.
 	NotAfter Micros // The deadline that a bet named, or zero.

@@ -5,11 +5,19 @@ package schema
 type Verdict struct {
 	Outcome Outcome
 	Reason  Reason
-	Stamp   Stamp
+	// EndDay, unless it is zero, is the day after that of a provisional debit, counted from 1970. The account's owner may have been
+	// frozen, and have counted the bet in a period that was over. So the bet is placed only if checked clocks show that this day has yet to begin.
+	EndDay uint32
+	Stamp  Stamp
 }
 
+// PlaceBy returns the first moment of EndDay.
+func (v Verdict) PlaceBy() Micros { return Micros(v.EndDay) * Day }
+
 // Verdict returns what to tell another shard of a record that is applied up to a stamp.
-func (r *Record) Verdict(at Stamp) Verdict { return Verdict{r.Outcome, r.Reason, at} }
+func (r *Record) Verdict(at Stamp) Verdict {
+	return Verdict{Outcome: r.Outcome, Reason: r.Reason, Stamp: at}
+}
 
 // Verdict returns what a payout must hear of its account. Accounts never close, so any
 // replica may say that one is opened. Only the owner knows that one is not.
@@ -17,7 +25,7 @@ func (v *View) Verdict(at Stamp) Verdict {
 	if v.Opened {
 		return Verdict{Outcome: Accepted, Stamp: at}
 	}
-	return Verdict{Rejected, UnknownAccount, at}
+	return Verdict{Outcome: Rejected, Reason: UnknownAccount, Stamp: at}
 }
 
 // NeedsDebit reports whether this is a funded bet whose account has yet to be asked for the money.
@@ -57,7 +65,9 @@ func (r *Request) DebitRequest(absentUpTo Stamp) Request {
 func (r *Request) PaidBy(debit *Record, at Stamp) (otherTerms bool) {
 	otherTerms = r.Bet != debit.Bet || r.Ref != debit.Ref
 	r.Bet, r.Ref, r.MarketVersion, r.NotAfter = debit.Bet, debit.Ref, debit.MarketVersion, debit.NotAfter
-	r.Heard = debit.Verdict(at)
+	if r.Heard = debit.Verdict(at); debit.Provisional {
+		r.Heard.EndDay = uint32(debit.DecidedAt/Day) + 1
+	}
 	return otherTerms
 }
 

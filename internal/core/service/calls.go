@@ -91,7 +91,7 @@ type callHost interface {
 	whyFull() *Refusal
 	// See one_trip.go.
 	staysHere(req *schema.Request) bool
-	worthSendingAhead(account string) bool
+	worthSendingAhead(account string, wantsReadings bool) bool
 	// See reconcile.go.
 	heldBack(req *schema.Request) bool
 	standing(with topology.ShardID) *schema.Standing

@@ -74,7 +74,7 @@ func (r *callsRig) stamp() schema.Stamp                                { return 
 func (r *callsRig) shardOf(string) topology.ShardID                    { return 0 }
 func (r *callsRig) mustWait(*schema.Request) bool                      { return false }
 func (r *callsRig) whyFull() *Refusal                                  { return nil }
-func (r *callsRig) worthSendingAhead(string) bool                      { return false }
+func (r *callsRig) worthSendingAhead(string, bool) bool                { return false }
 func (r *callsRig) staysHere(*schema.Request) bool                     { return false }
 func (r *callsRig) WhyWaiting() string                                 { return "waiting" }
 func (r *callsRig) Send(_ topology.NodeID, body message.Body)          { r.sent = append(r.sent, body) }

@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"sort"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -36,6 +37,11 @@ func hasDeadline(req *schema.Request) bool { return req.Op == schema.Place && re
 func (sv *Service) needsClockCheck(req *schema.Request) bool {
 	looksTimely := hasDeadline(req) && sv.now.Wall <= req.NotAfter
 	return (looksTimely || sv.needsFreshTime(req)) && sv.mayCheckClock()
+}
+
+// wantsReadings reports whether a slab's bets are likely to need them. Whether a limit counts a bet shows only in its debit, which is too late to ask.
+func (c *calls) wantsReadings(slab *call.Slab) bool {
+	return slab.Timed || (slab.Unpaid || slab.Paid) && c.payments.metLimits
 }
 
 // mayCheckClock reports whether this replica decides, and new readings are likely to agree with it. If not, clockIsAgreed refuses the bet.
@@ -100,9 +106,25 @@ type timedBets struct {
 }
 
 type timedLane struct {
-	runs fifo.Queue[run] // Oldest first.
+	// runs are in the order of their arrivals. A bet that has been debited came a round trip ago, and lacks only the last
+	// of its readings. Behind one that has just come, it would wait a round trip more.
+	runs fifo.Queue[run]
 	// checked is the latest arrival that a majority's readings are known to follow. That stays true, whatever the clocks do next.
 	checked arrival
+}
+
+// placeFor returns how many runs came no later than a moment.
+func (l *timedLane) placeFor(at lease.Instant) int {
+	return sort.Search(l.runs.Len(), func(i int) bool { return l.runs.At(i).arrival.at > at })
+}
+
+func (l *timedLane) insert(r run) {
+	place := l.placeFor(r.arrival.at)
+	l.runs.Push(r)
+	for i := l.runs.Len() - 1; i > place; i-- {
+		*l.runs.At(i) = *l.runs.At(i - 1)
+	}
+	*l.runs.At(place) = r
 }
 
 func (t *timedBets) laneFor(a arrival) *timedLane {
@@ -132,12 +154,13 @@ func (t *timedBets) want(a arrival) {
 	}
 }
 
-// submit takes a slab of bets with deadlines that has come to an owner. Those that are yet to be debited wait for both at once.
+// submit takes a slab of bets that has come to an owner, and wants readings. Those that are yet to be debited wait
+// for both at once. Nor do those without deadlines wait here, since some may have no limit either.
 func (t *timedBets) submit(c *calls, r run) {
 	switch {
 	case t.checked(c, r.arrival):
 		c.enqueue(r)
-	case r.slab.Unpaid:
+	case r.slab.Unpaid, !r.slab.Timed:
 		t.want(r.arrival)
 		c.enqueue(r)
 	default:
@@ -151,15 +174,16 @@ func (t *timedBets) add(c *calls, r run) {
 		return
 	}
 	t.want(r.arrival)
-	t.laneFor(r.arrival).runs.Push(r)
+	t.laneFor(r.arrival).insert(r)
 	t.count += r.left()
 }
 
 // addOne takes a bet whose call is waiting already. Those of one token that come together share a new slab.
 func (t *timedBets) addOne(c *calls, q *queued, from topology.NodeID) {
 	sent, arrived := &call.Call{Request: q.Request}, cmp.Or(q.arrival, arrival{at: c.host.awake()})
-	if runs := &t.laneFor(arrived).runs; runs.Len() > 0 && t.count < maxHeld {
-		if last := runs.At(runs.Len() - 1); last.takes(LabelOf(sent), from, arrived, c.now) {
+	lane := t.laneFor(arrived)
+	if place := lane.placeFor(arrived.at); place > 0 && t.count < maxHeld {
+		if last := lane.runs.At(place - 1); last.takes(LabelOf(sent), from, arrived, c.now) {
 			last.add(sent, arrived)
 			t.want(arrived)
 			t.count++

@@ -60,7 +60,7 @@ func (c *calls) decideWaiting() {
 type forwarder struct {
 	slabs  call.Sorter
 	count  int
-	timed  bool   // Some bet has a notAfter.
+	timed  bool   // Some bet wants readings of the clocks.
 	serial uint64 // Of the last Forward that had one.
 }
 
@@ -73,7 +73,7 @@ func (f *forwarder) sendWaiting(c *calls, owner topology.NodeID) {
 
 func (f *forwarder) add(c *calls, owner topology.NodeID, ref call.Ref) {
 	f.slabs.For(call.Label{Bearer: ref.Slab.Bearer, Class: ref.Slab.Class}).AddEncoded(ref.Encoded())
-	f.timed = f.timed || ref.Slab.Timed
+	f.timed = f.timed || c.wantsReadings(ref.Slab)
 	if f.count++; f.count == message.MaxForward {
 		f.send(c, owner)
 	}

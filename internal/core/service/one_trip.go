@@ -38,7 +38,7 @@ func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 	}
 	var earlier schema.Record
 	_, presence, _ := sv.ledger.FindPosting(&debit, &earlier)
-	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) || sv.needsFreshTime(&debit) {
+	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) {
 		q := new(queued)
 		q.read(SlabOf(&call.Call{Request: *bet}).At(0), sv.now.Mono)
 		q.from = from
@@ -52,7 +52,13 @@ func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 }
 
 // worthSendingAhead reports whether an account is at home in this region, and a wide path leads to an owner in the other.
-func (sv *Service) worthSendingAhead(account string) bool {
+//
+// A bet that wants readings of the clocks also goes ahead to an owner in this region. That could otherwise
+// ask for them only once the bet was paid for, and the bet would take a third round trip.
+func (sv *Service) worthSendingAhead(account string, wantsReadings bool) bool {
+	if owner := sv.replica.ForwardTo(); owner.Site() == sv.cfg.Self.Site() {
+		return wantsReadings
+	}
 	return sv.replica.WidePathAcross() && sv.shardOf(account).Home() == sv.cfg.Self.Site()
 }
 

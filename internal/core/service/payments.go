@@ -32,6 +32,7 @@ type payments struct {
 	crediting waiting       // Calls that have their record. They are never dispatched.
 	records   ledger.Unpacker
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
+	metLimits bool          // Some debit has been provisional.
 }
 
 // asking is what a queued call keeps while it waits for its account's shard. Its request stays in its slab.
@@ -71,7 +72,7 @@ func (p *payments) consult(c *calls, q *queued) {
 	default:
 		debit := req.DebitRequest(c.host.stamp())
 		p.ask(c, q, &debit)
-		if !q.forwarded() && c.host.worthSendingAhead(req.Account) {
+		if !q.forwarded() && c.host.worthSendingAhead(req.Account, c.wantsReadings(q.ref.Slab)) {
 			p.ahead = append(p.ahead, q.ref)
 		}
 	}
@@ -106,6 +107,7 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 	switch req := &sent.Request; {
 	case req.Op == schema.Place && a.Code == call.OK:
 		sent.OtherTerms = req.PaidBy(p.records.Unpack(a.Record), a.Stamp)
+		p.metLimits = p.metLimits || req.Heard.EndDay != 0
 	case sent.forwarded() && !c.host.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
 	case req.Op == schema.Place:

@@ -49,7 +49,7 @@ const (
 )
 
 var policies = [schema.Ops]policy{
-	schema.Place:     {yields: true, allowed: clockIsAgreed, whileClosed: refuseBet},
+	schema.Place:     {yields: true, allowed: both(clockIsAgreed, debitsDayLasts), whileClosed: refuseBet},
 	schema.Resolve:   {urgent: true, flow: resolving, allowed: both(notBetsTurn, hasRoomForAccount), whileClosed: paceResolve},
 	schema.Create:    {flow: incidental, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
 	schema.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},

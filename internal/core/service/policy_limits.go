@@ -13,8 +13,9 @@ import (
 const limitsSince protocol.Version = 14
 
 var (
-	noAgreedPeriod = &Refusal{Code: call.Unavailable, Detail: "the account's owner cannot judge its limits or its exclusion, because no majority agrees with its clock"}
-	depositsOnHold = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, a limit may lack lost deposits until the operator has run `homeward books resend`: send this again"}
+	noAgreedPeriod  = &Refusal{Code: call.Unavailable, Detail: "a shard's owner cannot judge the account's limits or its exclusion, because no majority agrees with its clock"}
+	debitsDayIsOver = &Refusal{Code: call.Unavailable, Detail: "the account's limits counted this bet in a day that is over, so it is about to be aborted: send it again to learn that"}
+	depositsOnHold  = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, a limit may lack lost deposits until the operator has run `homeward books resend`: send this again"}
 )
 
 func (sv *Service) safeguards() ledger.Safeguards {
@@ -29,8 +30,28 @@ func hasEveryDeposit(sv *Service, req *schema.Request) *Refusal {
 	return unless(!ledger.GuardOf(sv.draft).MayLackDeposits(req), depositsOnHold)
 }
 
-// needsFreshTime reports whether a write of an account must wait for new readings of the clocks, as a bet with a deadline does.
-// For a debit that costs a round trip. Without it, an owner that was frozen across midnight would count today's bets in yesterday.
+// needsFreshTime reports whether a limit makes a write wait for new readings of the clocks, as a bet with a deadline does.
+// Without them, an owner that was frozen across midnight would count today's bets in yesterday.
+//
+// A debit that waited would cost its bet a round trip. So as a rule it is decided at once, provisionally, and the bet waits in its place:
+// the market's owner has asked for its own readings beside the debit. model/provisional.pml checks this.
 func (sv *Service) needsFreshTime(req *schema.Request) bool {
-	return ledger.GuardOf(sv.draft).TurnsOnClock(req)
+	switch guard := ledger.GuardOf(sv.draft); {
+	case req.Op != schema.Place:
+		return guard.NeedsCheckedClock(req, sv.now.Wall)
+	case req.NeedsDebit(): // Its debit is to be decided with it. See one_trip.go.
+		return guard.LimitsBets(req.Account)
+	}
+	return sv.now.Wall < req.Heard.PlaceBy()
+}
+
+// debitsDayLasts leaves a bet undecided if its debit may have been counted in the wrong period. The sweep then aborts and refunds it.
+func debitsDayLasts(sv *Service, req *schema.Request) *Refusal {
+	switch {
+	case req.Heard.EndDay == 0:
+		return nil
+	case !sv.intake.agreed:
+		return noAgreedPeriod
+	}
+	return unless(sv.intake.now < req.Heard.PlaceBy(), debitsDayIsOver)
 }

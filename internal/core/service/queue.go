@@ -50,7 +50,8 @@ func (r *run) left() int { return r.slab.Len() - r.next }
 // takes reports whether another call may join the run.
 func (r *run) takes(label call.Label, from topology.NodeID, arrived arrival, now lease.Instant) bool {
 	cameAlike := r.from == from && r.arrival.seenBy == arrived.seenBy && r.arrival.serial == arrived.serial && r.since == now
-	return r.own && cameAlike && r.slab.Label == label && r.slab.Len() < call.MaxSlab
+	cameTogether := arrived.at.Since(r.arrival.at).Abs() < arrivalSpread
+	return r.own && cameAlike && cameTogether && r.slab.Label == label && r.slab.Len() < call.MaxSlab
 }
 
 // add appends a call that the run takes. All of its calls then count as having arrived with the latest.
@@ -146,7 +147,7 @@ func (c *calls) queued() (n int) {
 func (c *calls) submit(slab *call.Slab, from topology.NodeID, seen arrival) {
 	seen.at = c.host.awake()
 	r := run{slab: slab, since: c.now, from: from, arrival: seen}
-	if slab.Timed && c.host.mayCheckClock() {
+	if c.wantsReadings(slab) && c.host.mayCheckClock() {
 		c.timedBets.submit(c, r)
 	} else {
 		c.enqueue(r)

@@ -3,6 +3,7 @@ package service
 import (
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/replica"
 )
 
@@ -24,6 +25,8 @@ const (
 	forwardAgainAfter = replica.ForwardAgainAfter
 	// maxQueueDelay is the wait in a token's queue beyond which it takes no more reads, nor writes that have no owner.
 	maxQueueDelay = 300 * time.Millisecond
+	// arrivalSpread is the most by which a call's wait for the clocks grows when a later one joins its slab.
+	arrivalSpread = time.Millisecond
 	// retryHint is what an undecided answer advises.
 	retryHint = 50 * time.Millisecond
 )
@@ -47,6 +50,7 @@ const (
 
 // These do not compile if a relation that the code relies on is broken.
 const (
-	_ = uint(resolveAfter - MaxWait - mayOverrun) // No bet is swept while its first call still waits.
-	_ = uint(MaxWait - 3*forwardAgainAfter)       // A call outlasts a few lost forwards.
+	_ = uint(resolveAfter - MaxWait - mayOverrun)                             // No bet is swept while its first call still waits.
+	_ = uint(time.Duration(ledger.LastOfDay)*time.Microsecond - resolveAfter) // Nor held back for its debit's day before it would be swept.
+	_ = uint(MaxWait - 3*forwardAgainAfter)                                   // A call outlasts a few lost forwards.
 )

@@ -45,13 +45,33 @@ var limitsBugs = []bug{
 		"true",
 	},
 	{
-		"Limits: count a bet by a clock that was frozen", "core/service/one_trip.go",
-		" || sv.needsFreshTime(&debit)",
+		"Limits: count a bet by a clock that was frozen", "core/service/policy_limits.go",
+		"return guard.LimitsBets(req.Account)",
+		"return false",
+	},
+	{
+		"Limits: place a bet after the day of its debit", "core/service/policy_limits.go",
+		"sv.intake.now < req.Heard.PlaceBy(), debitsDayIsOver",
+		"true, debitsDayIsOver",
+	},
+	{
+		"Limits: check a debit's day by a clock that was frozen", "core/service/policy_limits.go",
+		"return sv.now.Wall < req.Heard.PlaceBy()",
+		"return false",
+	},
+	{
+		"Limits: reject a bet by a clock that was frozen", "core/ledger/draft_limits.go",
+		" || !ls.leaveRoom(req.Sum())",
 		"",
 	},
 	{
+		"Limits: trust a frozen clock in the last of a day", "core/ledger/draft_limits.go",
+		"isLateInItsDay(max(now, a.time)) || ",
+		"a.time < 0 || ",
+	},
+	{
 		"Limits: begin a cooling-off by a clock that was frozen", "core/service/policy_limits.go",
-		"return ledger.GuardOf(sv.draft).TurnsOnClock(req)",
+		"return guard.NeedsCheckedClock(req, sv.now.Wall)",
 		"return false",
 	},
 }
@@ -61,6 +81,10 @@ func init() {
 		"Limits: give back a debit that no count has":            {"core/ledger", "TestARefundGivesRoom"},
 		"Limits: judge by a clock that no majority agrees with":  {"lab/sim", "TestAWrongClockDelays"},
 		"Limits: count a bet by a clock that was frozen":         {"lab/sim", "TestAnOwnerThatWasFrozenCountsNo"},
+		"Limits: place a bet after the day of its debit":         {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
+		"Limits: check a debit's day by a clock that was frozen": {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
+		"Limits: reject a bet by a clock that was frozen":        {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
+		"Limits: trust a frozen clock in the last of a day":      {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
 		"Limits: begin a cooling-off by a clock that was frozen": {"lab/sim", "TestAnOwnerThatWasFrozenShortens"},
 	})
 }

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,5 +124,82 @@ func TestAnOwnerThatWasFrozenCountsNoBetInYesterday(t *testing.T) {
 	second := s.answerAt("south-1", bet).Record.Unpack()
 	if first.Outcome == schema.Accepted && second.Outcome == schema.Accepted {
 		t.Error("both of the day's bets are accepted, under a limit that has room for one")
+	}
+}
+
+// Here the market is in another shard, so that a debit may be provisional. The owner of both wakes with a clock that is in the
+// last seconds of yesterday, or before them. Its first bet of today is then sent either with or without one of yesterday's.
+func TestAFrozenOwnerOfAnotherShardCountsEachBetInItsOwnDay(t *testing.T) {
+	t.Parallel()
+	for _, frozenBeforeMidnight := range []time.Duration{9 * time.Second, 3 * time.Second} {
+		for _, spentYesterday := range []bool{false, true} {
+			s, bet := limitedStory(t, evens.Stake)
+			if bet.Market = storyMarket; spentYesterday {
+				s.answerAt("south-1", bet)
+			}
+			s.c.runFor(s.c.midnightAt - s.c.now - 2*time.Second - frozenBeforeMidnight) // It is frozen 2 s from now.
+			bet.RequestID = "first"
+			first, _ := s.wakeFrozenOwner(bet)
+			bet.RequestID = "second"
+			second := s.answerAt("south-1", bet).Record.Unpack()
+			if first.Outcome == schema.Rejected || (first.Outcome == schema.Accepted) == (second.Outcome == schema.Accepted) {
+				t.Errorf("frozen %v before midnight, with yesterday spent: %t. Today has room for one bet, and has\n%+v\n%+v", frozenBeforeMidnight, spentYesterday, *first, *second)
+			}
+		}
+	}
+}
+
+// No check of the day may cost a bet whose owners were never frozen.
+func TestLimitedBetsAreAcceptedThroughMidnight(t *testing.T) {
+	t.Parallel()
+	s, bet := limitedStory(t, 500)
+	s.answerAt("south-1", storyCashier(schema.Deposit, storyAccount, "more", 1_000_000))
+	bet.Market, bet.Bet.Stake = storyMarket, 1
+	open := 0
+	for s.c.runFor(s.c.midnightAt - s.c.now - 6*time.Second); s.c.now < s.c.midnightAt+time.Second; s.c.runFor(20 * ms) {
+		open++
+		bet.RequestID = fmt.Sprint("b", int64(s.c.now))
+		s.c.client.call(s.nodes("north-1,south-1")[open%2], bet, func(a *call.Answer) {
+			if open--; a.Record.Unpack().Outcome != schema.Accepted {
+				t.Errorf("at %v from midnight, a bet is %s", s.c.now-s.c.midnightAt, outcome(a))
+			}
+		})
+	}
+	s.wait(func() bool { return open == 0 })
+}
+
+// The least is one round trip for each shard, less one if the account's entry crosses the link beside its bet. A limit or a deadline
+// adds none, unless a bet enters at the owner of both its account and its market, and so has nothing else to wait for.
+func TestAFundedBetTakesTheLeastRoundTrips(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 35 * ms
+	for _, layout := range []string{"2+2+1", "2+2+3 busy"} {
+		s := &story{T: t, lease: config.DefaultLease}
+		s.play("cluster " + layout + " funded\nrun 2s")
+		for _, c := range []struct {
+			home, at     string
+			plain, timed time.Duration // In round trips.
+		}{
+			{"south", "north-1", 2, 2}, {"south", "north-2", 2, 2}, {"south", "south-1", 1, 1}, {"south", "south-2", 1, 1},
+			{"north", "north-1", 1, 2}, {"north", "north-2", 1, 2}, {"north", "south-1", 1, 1}, {"north", "south-2", 1, 1},
+		} {
+			for _, kind := range []string{"plain", "timely", "plain-limited", "timely-limited"} {
+				account := c.home + "." + kind + "-" + c.at
+				s.answerAt(c.at, storyCashier(schema.Deposit, account, "d", 1_000_000))
+				if strings.HasSuffix(kind, "limited") {
+					limit := storyLimit("limit", schema.LossLimit, 1_000_000)
+					limit.Account = account
+					s.answerAt(c.at, limit)
+				}
+				trips := c.timed
+				if kind == "plain" {
+					trips = c.plain
+				}
+				wait := s.medianWait(kind, account, c.at)
+				if t.Logf("%s, %s: %v", layout, account, wait); wait > trips*roundTrip+roundTrip*2/3 {
+					t.Errorf("%s: a bet of %s waits %v, and should take %d round trips", layout, account, wait, trips)
+				}
+			}
+		}
 	}
 }

@@ -184,17 +184,31 @@ func (ref *referee) noteRoom(p *posting, before standing, judging []*allowance) 
 	}
 }
 
-// checkTimeIsTrue holds an entry's time against true time, as finely as most clocks have been right.
-func (ref *referee) checkTimeIsTrue(p *posting) {
-	key, margin := ref.keys[p.Key], clearMargin/2
+// soonestTime returns the earliest that an agreed clock can have shown since a key was first sent, as finely as most clocks have been right.
+func (ref *referee) soonestTime(sent schema.Key) (_ schema.Micros, margin time.Duration, known bool) {
+	key, margin := ref.keys[sent], clearMargin/2
 	if key == nil || !ref.mostClocksWithin(margin) {
-		return
+		return 0, 0, false
 	}
 	if ref.mostClocksWithin(tameSkew) {
 		margin = deadlineMargin
 	}
-	if p.DecidedAt < ref.wallAt(key.sentAt-margin) || p.DecidedAt > ref.wallAt(ref.now+margin) {
+	return ref.wallAt(key.sentAt - margin), margin, true
+}
+
+// checkTimeIsTrue holds an entry's time against true time. An accepted debit that is provisional may be early: see checkDayIsTrue.
+func (ref *referee) checkTimeIsTrue(p *posting) {
+	soonest, margin, known := ref.soonestTime(p.Key)
+	mayBeEarly := p.Provisional && p.Outcome == schema.Accepted
+	if known && (p.DecidedAt < soonest && !mayBeEarly || p.DecidedAt > ref.wallAt(ref.now+margin)) {
 		ref.fail(periodsByTrueTime, "%v is dated %d, at %d", p, p.DecidedAt, ref.wallAt(ref.now))
+	}
+}
+
+// checkDayIsTrue requires that no limit has counted an accepted bet in a day that was over when the bet was sent.
+func (ref *referee) checkDayIsTrue(bet, debit *posting) {
+	if soonest, _, known := ref.soonestTime(bet.Key); known && debit.Provisional && debit.DecidedAt/schema.Day < soonest/schema.Day {
+		ref.fail(periodsByTrueTime, "%v was sent after %d, and follows from %v, which is dated %d", bet, soonest, debit, debit.DecidedAt)
 	}
 }
 

@@ -116,6 +116,8 @@ func (ref *referee) checkPaidFor(bet *posting) {
 		ref.fail(rejectionsAreTrue, "%v follows from %v", bet, debit)
 	case bet.Outcome == schema.Accepted && bet.Liability != -ref.keeperOf(debit.Key).money.gains[bet.Key]:
 		ref.fail(conserved, "%v follows from %v, which has another amount or was refunded", bet, debit)
+	case bet.Outcome == schema.Accepted:
+		ref.checkDayIsTrue(bet, debit)
 	}
 }
 

@@ -133,6 +133,12 @@ func (m *model) safeguard(req *schema.Request, e *schema.Record, now schema.Micr
 		e.Reason = schema.AccountFrozen
 	case passesALimit(entries, req.Op, e.Amount, now):
 		e.Reason = schema.AccountLimit
+	case req.Op == schema.Debit:
+		if len(entries) > 0 {
+			now = max(now, entries[len(entries)-1].DecidedAt)
+		}
+		counted := slices.ContainsFunc(limitsOf(entries, now), func(l schema.Limit) bool { return l.Kind != schema.DepositLimit && l.Amount != schema.NoLimit })
+		e.Provisional = counted && periodOf(schema.Daily, now) == periodOf(schema.Daily, now+5e6)
 	}
 	if e.Reason != 0 && req.Resent {
 		e.Reason, e.Resent = 0, true
