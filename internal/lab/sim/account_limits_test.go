@@ -139,6 +139,8 @@ func TestAFrozenOwnerOfAnotherShardCountsEachBetInItsOwnDay(t *testing.T) {
 			}
 			s.c.runFor(s.c.midnightAt - s.c.now - 2*time.Second - frozenBeforeMidnight) // It is frozen 2 s from now.
 			bet.RequestID = "first"
+			retry := bet
+			s.c.after(23500*ms, func() { s.c.client.call(s.nodes("south-1")[0], retry, nil) }) // The clock is right by then, and the sweep has yet to come.
 			first, _ := s.wakeFrozenOwner(bet)
 			bet.RequestID = "second"
 			second := s.answerAt("south-1", bet).Record.Unpack()
@@ -147,6 +149,24 @@ func TestAFrozenOwnerOfAnotherShardCountsEachBetInItsOwnDay(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The market's owner is frozen too, and hears only the account's until it has the debit. Its old readings of the others still agree.
+func TestAFrozenOwnerOfAnotherShardIsNotCoveredByAFrozenMarket(t *testing.T) {
+	t.Parallel()
+	const frozen, frozenFor = "north-1,south-1", 20 * time.Second
+	s, bet := limitedStory(t, evens.Stake)
+	bet.Market = storyMarket
+	s.play("crash witness\nrun 1s\npause " + frozen + "\nfreeze " + frozen + "\ncut north-2,south-2 from " + frozen)
+	s.c.runFor(frozenFor)
+	for _, n := range s.nodes(frozen) {
+		n.mendClock()
+		n.skewClock(-frozenFor)
+		n.resume()
+	}
+	s.c.client.call(s.nodes("south-1")[0], bet, nil)
+	s.play("run 10ms\nmend south-2\ncut south-2 from north-1\nrun 150ms\nmend all\nrun 1s\nskew " + frozen + " by 0s")
+	s.requireNotAccepted(bet)
 }
 
 // No check of the day may cost a bet whose owners were never frozen.
