@@ -15,15 +15,17 @@ const (
 	// Any one caller can fill it, so it is only half of the 512 MiB by which a flood may grow a node.
 	maxHeadroom = 256 << 20
 	// A heap beyond largeHeap is mostly accounts, which cost a collection next to nothing. So it may grow only by that
-	// much, or by one part in largeShare, and need not double.
+	// much, or by one part in largeShare, and never doubles.
 	largeHeap, largeShare = 2 << 30, 4
+	leastShare            = 8
 )
 
 // collector paces Go's garbage collector by time as well as by size.
 //
 // Left alone, the runtime collects whenever the heap has doubled. A node keeps little, and makes
 // much garbage, so in a burst it would be collecting most of the time, just when it has no core to spare.
-// An idle node makes little, and so gets no more memory than the runtime would give it.
+// A node that makes little may keep as much garbage as a collection has to scan, and no more, since accounts and
+// totals hold no pointers. It always gets one part in leastShare of its heap.
 type collector struct {
 	lastAt    time.Time
 	allocated uint64 // By then.
@@ -42,25 +44,29 @@ func (c *collector) awaitCollection() { runtime.AddCleanup(new(*byte), (*collect
 
 func (c *collector) adjust() {
 	defer c.awaitCollection()
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/total:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
+	}
 	metrics.Read(samples)
-	allocated, now := samples[0].Value.Uint64(), time.Now()
+	allocated, scanned, now := samples[0].Value.Uint64(), samples[1].Value.Uint64(), time.Now()
 	var live uint64
-	for _, s := range samples[1:] {
+	for _, s := range samples[2:] {
 		live += s.Value.Uint64()
 	}
-	percent := growthPercent(live, allocated-c.allocated, now.Sub(c.lastAt))
+	percent := growthPercent(live, scanned, allocated-c.allocated, now.Sub(c.lastAt))
 	if percent != c.percent { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 	}
 	c.lastAt, c.allocated, c.percent = now, allocated, percent
 }
 
-// growthPercent returns the GOGC for a process that has so much live, and has lately allocated so much in so long.
-func growthPercent(live, allocated uint64, in time.Duration) int {
+// growthPercent returns the GOGC for a process that has so much live, of which so much is scanned, and has lately allocated so much in so long.
+func growthPercent(live, scanned, allocated uint64, in time.Duration) int {
 	const smallestHeap = 4 << 20 // The runtime takes any smaller one for this.
-	headroom := min(float64(allocated)*float64(collectEvery)/float64(max(in, 1)), maxHeadroom)
 	live = max(live, smallestHeap)
-	least := min(live, max(largeHeap, live/largeShare))
-	return int(100 * max(headroom, float64(least)) / float64(live))
+	least := max(min(scanned, live), live/leastShare, smallestHeap)
+	most := max(maxHeadroom, min(live, max(largeHeap, live/largeShare)))
+	wanted := float64(allocated) * float64(collectEvery) / float64(max(in, 1))
+	return int(100 * min(max(wanted, float64(least)), float64(most)) / float64(live))
 }
