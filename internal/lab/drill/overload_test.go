@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -30,5 +31,39 @@ func TestASurgeCountsRefusedAndLateBetsAgainstItself(t *testing.T) {
 	}
 	if *r.OthersTimelyShare != 0.5 || *r.NeighboursTimelyShare != 0 {
 		t.Errorf("%v of the others were timely and %v of the neighbours, want 0.5 and 0", *r.OthersTimelyShare, *r.NeighboursTimelyShare)
+	}
+}
+
+func TestTheLineThatASurgeLeavesBehindDoesNotCountAsDecided(t *testing.T) {
+	m := &meter{}
+	m.surge.Surge = load.Surge{At: time.Second, For: time.Second}
+	m.addToSurge(&history.Entry{Due: 1100 * time.Millisecond, Result: history.OK}, 100*time.Millisecond)
+	m.addToSurge(&history.Entry{Due: 1500 * time.Millisecond, Result: history.OK}, 2*time.Second)
+	m.addToSurge(&history.Entry{Due: 9 * time.Second, Result: history.OK}, 0)
+	if r := m.surge.report(0); r.DecidedPerS != 1 || r.Drained != 1.5 {
+		t.Errorf("got %+v, want 1 decided, and the line drained after 1.5 s", r)
+	}
+}
+
+func TestASurgeIsHeldToEachOfItsLimits(t *testing.T) {
+	mild := func(r *SurgeReport) { r.OfferedPerS = 120 }
+	for want, change := range map[string]func(*SurgeReport){
+		"":                 func(r *SurgeReport) { r.Refused, r.ToldMax = 4000, 3000 },
+		"no refusal":       func(r *SurgeReport) { mild(r); r.Refused = 1 },
+		"1.5 s":            func(r *SurgeReport) { mild(r); r.ToldMax = 1501 },
+		"90%":              func(r *SurgeReport) { r.DecidedPerS = 89 },
+		"99%":              func(r *SurgeReport) { r.OthersTimelyShare = new(0.989) },
+		"every suspension": func(r *SurgeReport) { r.RefusedSuspensions = 1 },
+		"it took 2.1 s":    func(r *SurgeReport) { r.BackToNormal = new(4.1) },
+		"still late":       func(r *SurgeReport) { r.BackToNormal = nil },
+	} {
+		r := &SurgeReport{CapacityPerS: 100, OfferedPerS: 1000, DecidedPerS: 90, ToldMax: 1500, Drained: 2, BackToNormal: new(4.0), length: 5 * time.Second}
+		change(r)
+		if got := r.misses(0); len(got) != min(len(want), 1) || !strings.Contains(strings.Join(got, ""), want) {
+			t.Errorf("got %q, want only %q", got, want)
+		}
+		if got := r.misses(1); !strings.Contains(strings.Join(got, ""), "no change of owner") {
+			t.Errorf("with a change of owner, got %q", got)
+		}
 	}
 }

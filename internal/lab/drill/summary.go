@@ -44,14 +44,8 @@ func (r *Report) Print(out io.Writer) {
 	if c := r.Cold; c != nil {
 		row("Cold", "%d closed markets; during the load, %.0f MB in the largest node and %.0f MB read from disk", c.ClosedMarkets, c.LoadRSS, c.DiskRead)
 	}
-	if s := r.Surge; s != nil {
-		row("Surge", "%.0f bets a second offered and %.0f decided in time; p99.9 of %.0f ms to be told; back to normal after %s s",
-			s.OfferedPerS, s.TimelyPerS, s.ToldP999, figure("%.1f", s.BackToNormal, 1))
-		row("", "that is %.0f%% of the capacity of %.0f a second; p99.9 of %s ms to be refused", 100*s.TimelyPerS/s.CapacityPerS, s.CapacityPerS, figure("%.0f", s.RefusedP999, 1))
-		if s.OthersTimelyShare != nil {
-			row("", "%s of the others' bets were decided in time, and %s of those on the hot market's shard",
-				figure("%.2f%%", s.OthersTimelyShare, 100), figure("%.2f%%", s.NeighboursTimelyShare, 100))
-		}
+	if r.Surge != nil {
+		r.Surge.print(row)
 	}
 	if r.Restart != nil {
 		row("Restart", "every node was ready %.2f s after the last start", *r.Restart)

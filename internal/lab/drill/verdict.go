@@ -37,6 +37,9 @@ func (r *Report) misses() (misses []miss) {
 	if r.tail != nil && r.tail.limit != 0 { // Its fault must take longer, so the bets in flight when that strikes are left out.
 		steady = r.Worst10sP999
 	}
+	if r.Surge != nil { // Its bets wait their turn, and it has limits of its own.
+		steady = nil
+	}
 	if steady != nil && *steady > milliseconds(steadyLimit) {
 		text := fmt.Sprintf("400 ms: p99.9 of the steady bets was %.0f ms", *steady)
 		misses = append(misses, miss{text, r.Strict})
@@ -64,7 +67,7 @@ func (r *Report) misses() (misses []miss) {
 			misses = append(misses, miss{text, r.Strict})
 		}
 	}
-	for _, text := range r.Season.misses() {
+	for _, text := range slices.Concat(r.Season.misses(), r.Surge.misses(r.Handovers)) {
 		misses = append(misses, miss{text, r.Strict})
 	}
 	if r.Feed != nil {
