@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -62,7 +63,7 @@ func (q *queue) wayOf(slab *call.Slab) time.Duration {
 		trips = 2
 	}
 	way := time.Duration(trips) * q.gate.path
-	return max(way, way*3/2-leastQueueing) // A window grows by what it is allowed over what it takes, which on a long path would be too little.
+	return max(way, way*3/2-leastQueueing/2) // A window grows by what it is allowed over what it takes, which on a long path would be too little.
 }
 
 // New is for a cluster of so many shards.
@@ -76,7 +77,7 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 	if !g.open {
 		g.open, l.open = true, append(l.open, g)
 		g.fade(l.now)
-		g.resize(l.borrowers)
+		g.resize(l.now, l.borrowers, l.supply.Allowance)
 	}
 	q := g.queueFor(label.Token, kindOf(write.Request.Op, alone && label.Vital), xxh3.HashString(write.Request.Book()))
 	if q.full() {
@@ -88,7 +89,7 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 }
 
 func (g *gate) refusal() *call.Answer {
-	if g.ownerless {
+	if g.owner == 0 {
 		return ownerless
 	}
 	return overloaded
@@ -117,8 +118,8 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 		}
 		if g.waiting > 0 {
 			l.updateQueues(g, giveUp)
-			g.resize(l.borrowers)
-			g.shareOut(send)
+			g.resize(l.now, l.borrowers, l.supply.Allowance)
+			g.shareOut(now, send)
 		}
 		g.noteLines(now)
 	}
@@ -137,7 +138,7 @@ func (l *Line) updateQueues(g *gate, giveUp func(*call.Slab, *call.Answer)) {
 			q.usedAt = l.now
 			l.unanswered[slab.Token] += slab.Len()
 		}
-		for q.slabs.Len() > 0 && l.now-q.slabs.At(0).since > Patience {
+		for q.wait(l.now) > Patience {
 			slab := q.slabs.Pop().Slab
 			q.add(-slab.Len(), 0)
 			l.unanswered[slab.Token] -= slab.Len()
@@ -186,9 +187,10 @@ func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool)
 		from := b.queue
 		from.add(0, -writes)
 		// The retry of a decided key never reaches the owner, and so says nothing of its queue.
-		if g, took := from.gate, now-b.leftAt; took >= g.path/2 {
+		if g := from.gate; now-b.leftAt >= g.path/2 {
+			took := now - max(b.leftAt, g.ownedSince) // Nor does the wait for an owner.
 			g.answered(now, took, b.way+g.queueing(), final)
-			from.spare.answered(now, g.horizon(), took-b.way, writes, final)
+			from.spare.answered(now, g.horizon(), took-b.way, writes, final, from.floods(now))
 			g.overloaded = g.overloaded || from.spare.overloaded
 		}
 		l.unanswered[from.sender.token] -= writes
@@ -202,8 +204,8 @@ func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool)
 
 // Way describes the way to a shard.
 type Way struct {
-	Ownerless bool
-	OwnedHere bool // In this node's region.
+	Owner     topology.NodeID // Zero if it has none.
+	OwnedHere bool            // In this node's region.
 	// Path is how long one round trip would take if it met no queue. Zero means that nobody can tell, and changes nothing.
 	Path time.Duration
 }
@@ -213,12 +215,15 @@ func (l *Line) SetWays(wayTo func(slot int) Way) {
 	l.silent = nil // Statements share the last list.
 	for slot := range l.gates {
 		way := wayTo(slot)
-		if way.Ownerless {
+		if way.Owner == 0 {
 			l.silent = append(l.silent, uint32(slot))
 		}
 		for priority := range l.gates[slot] {
 			g := &l.gates[slot][priority]
-			g.ownerless, g.ownedHere, g.path = way.Ownerless, way.OwnedHere, cmp.Or(way.Path, g.path)
+			if way.Owner != g.owner {
+				g.ownedSince = l.now
+			}
+			g.owner, g.ownedHere, g.path = way.Owner, way.OwnedHere, cmp.Or(way.Path, g.path)
 		}
 	}
 }
@@ -235,9 +240,7 @@ func (l *Line) Usage() (u Usage) {
 	for _, g := range l.open {
 		u.Waiting, u.Sent = u.Waiting+g.waiting, u.Sent+g.sent
 		for q := range g.queues {
-			if q.slabs.Len() > 0 {
-				u.Wait = max(u.Wait, l.now-q.slabs.At(0).since)
-			}
+			u.Wait = max(u.Wait, q.wait(l.now))
 		}
 	}
 	for slot := range l.gates {

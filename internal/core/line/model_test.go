@@ -103,7 +103,12 @@ func newModel(capacity int, path time.Duration) *model {
 }
 
 func (m *model) tell(path time.Duration) {
-	m.SetWays(func(slot int) Way { return Way{Path: path, Ownerless: slices.Contains(m.stopped, uint32(slot))} })
+	m.SetWays(func(slot int) Way {
+		if slices.Contains(m.stopped, uint32(slot)) {
+			return Way{Path: path}
+		}
+		return Way{Path: path, Owner: 1}
+	})
 }
 
 // stop takes the owners of some shards away, and gives the others theirs.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -27,9 +28,12 @@ type gate struct {
 	senders []*sender
 	turn    int // Where the next sharing out begins.
 
-	open                 bool // It is among Line.open.
-	overloaded           bool // Some queue is.
-	ownerless, ownedHere bool // See Way.
+	open       bool // It is among Line.open.
+	overloaded bool // Some queue is.
+
+	owner      topology.NodeID // See Way.
+	ownedHere  bool
+	ownedSince time.Duration
 }
 
 // count says where some writes are.
@@ -142,40 +146,29 @@ func (g *gate) noteLines(now time.Duration) {
 	}
 }
 
-// forLine returns the places that the gate has for the length of its line. That may not yet have been cut back to its room.
-func (g *gate) forLine() int {
-	if !g.overloaded {
-		return 0
-	}
-	return min(g.waiting, g.longestLine()) / linePerPlace
-}
-
-// queueing returns how long its writes may queue beyond it.
-func (g *gate) queueing() time.Duration {
-	if g.overloaded {
-		return leastQueueing
-	}
-	return mostQueueing
-}
-
-// resize follows the window, while so many shards need a loan.
-func (g *gate) resize(borrowers int) {
+// resize follows the window, while so many shards need a loan, and streams have such an allowance.
+func (g *gate) resize(now time.Duration, borrowers, allowance int) {
 	// Before a shard has shown its rate, there is room for three of the largest message.
 	const roomPerLoan = 4
+	forWaits := 0
 	g.spares = 0
 	for q := range g.queues {
 		g.spares += q.spare.places.whole()
+		forWaits += q.forWait(now)
 	}
 	loan := loanOf(borrowers, g.overloaded)
-	g.size = min(g.earned()+loan+g.forLine(), widestWindow)
+	g.size = min(g.earned()+loan+g.forLine()+forWaits, widestWindow)
 	g.room = max(g.longestLine(), roomPerLoan*loan)
+	if !g.overloaded { // Its rate may still be rising, and a stream may spend all of its credits here.
+		g.room = max(g.room, allowance/borrowers)
+	}
 }
 
 // shareOut calls send for as many writes as each queue may send now.
 //
 // A queue can always have its share and its spare places, even if others have filled the window. That overdraws the window for a moment,
 // and those who are over their shares then wait for longer. So no place lies idle in a reserve.
-func (g *gate) shareOut(send func(q *queue, writes int)) {
+func (g *gate) shareOut(now time.Duration, send func(q *queue, writes int)) {
 	surging := slices.MaxFunc(g.senders, func(a, b *sender) int { return cmp.Compare(a.waiting, b.waiting) })
 	var hungry []*queue
 	for _, s := range g.senders {
@@ -183,7 +176,10 @@ func (g *gate) shareOut(send func(q *queue, writes int)) {
 		for _, q := range s.queues {
 			if g.unanswered() <= g.size {
 				send(q, q.waiting)
-			} else if send(q, min(q.waiting, min(share+q.spare.places.whole(), widestWindow)-q.sent)); q.waiting > 0 {
+				continue
+			}
+			own := min(share+q.spare.places.whole()+q.forWait(now), widestWindow)
+			if send(q, min(q.waiting, own-q.sent)); q.waiting > 0 {
 				hungry = append(hungry, q)
 			}
 		}

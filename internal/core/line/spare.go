@@ -7,16 +7,19 @@ import "time"
 const (
 	sparePerAnswer = 2
 	spareLasts     = 2 * time.Second
+	// A write that has queued for less than promptWithin has met no overload.
+	promptWithin = 30 * time.Millisecond
 )
 
 // spare is what one queue may send beyond its share of the window. Each queue earns its own, so a flood cannot
-// fill the owner's queue on the strength of the others' good record. Late answers take it away as fast as prompt ones bring it.
+// fill the owner's queue on the strength of the others' good record. The longer a write has queued, the less
+// its answer brings, and late ones take it away as fast as the quickest bring it.
 type spare struct {
 	places  places
 	recent  places // Answers, which fade over a horizon.
 	fadedAt time.Duration
 
-	// overloaded is true from when late answers have used up the places, until the queue has had no line for a horizon. Only
+	// overloaded is true from when late answers have used up the places of a flood, until the queue has had no line for a horizon. Only
 	// very quick answers bring them back meanwhile. Otherwise they would return each time that the queue dipped, and overfill it.
 	overloaded bool
 	waitedAt   time.Duration
@@ -28,16 +31,16 @@ func (s *spare) fade(now, horizon time.Duration) {
 }
 
 // answered takes writes that left the line together and queued for so long beyond it. So many of their answers were final.
-func (s *spare) answered(now, horizon, queued time.Duration, writes, final int) {
+func (s *spare) answered(now, horizon, queued time.Duration, writes, final int, floods bool) {
 	s.fade(now, horizon)
 	s.recent += placesOf(final)
 	switch {
 	case queued > mostQueueing:
 		s.places = max(s.places-sparePerAnswer*placesOf(writes), 0)
-		hasLine := now-s.waitedAt < horizon
-		s.overloaded = s.overloaded || hasLine && s.places == 0
-	case queued < leastQueueing/2, queued < leastQueueing && !s.overloaded:
-		s.places = max(s.places, min(s.places+sparePerAnswer*placesOf(final), sparePerAnswer*s.recent))
+		s.overloaded = s.overloaded || floods && s.places == 0
+	case queued < promptWithin || !s.overloaded:
+		earned := (sparePerAnswer * placesOf(final)).times(mostQueueing-max(queued, 0), mostQueueing)
+		s.places = max(s.places, min(s.places+earned, sparePerAnswer*s.recent))
 	}
 }
 

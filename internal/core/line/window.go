@@ -5,13 +5,7 @@ import "time"
 const (
 	// A write may queue for mostQueueing beyond the line, on top of its round trips. That comes out of the 400 ms
 	// within which the bets beside a surge should be decided.
-	mostQueueing = 180 * time.Millisecond
-	// A shard that is overloaded is held to leastQueueing. Less would leave the cores idle between batches.
-	leastQueueing = 60 * time.Millisecond
-	// Its window also has a place for one in linePerPlace of the writes that wait. So the entrance with the longer line gets
-	// more of the owner. Otherwise the one whose writes took a little longer would lose nearly all of its window to the other.
-	// The longest line then brings the queueing up to mostQueueing, so the shards that share its bottleneck are not held back.
-	linePerPlace = 14
+	mostQueueing = 220 * time.Millisecond
 	// mostTrips is how many round trips a payout takes.
 	mostTrips = 3
 	// longestHorizon leaves a queue time to drain before its replica gives up on the calls.

@@ -37,5 +37,5 @@ func (p *Peer) bareTrip() time.Duration {
 	if p.Via != 0 {
 		return p.RoundTrip
 	}
-	return p.link.lastTrip
+	return max(p.link.lastTrip, p.link.wholeTrip)
 }

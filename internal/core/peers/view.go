@@ -22,8 +22,9 @@ type View struct {
 	all       []*Peer           // In order of id. It only grows: a removed node just goes silent.
 	ids       []topology.NodeID // Theirs. A turn looks up hundreds, and these fit in a cache line.
 
-	now      Time
-	bootedAt lease.Instant
+	now       Time
+	bootedAt  lease.Instant
+	stalledAt lease.Instant // When its last stall ended, by Time.Awake.
 }
 
 // Time is the node's clocks, read together.
@@ -153,6 +154,9 @@ func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
 // Observe sets the time, at the start of every turn. due is when the node had asked for one.
 func (v *View) Observe(now Time, due lease.Instant) {
 	v.speed.turned(now.Mono.Since(v.now.Mono), now.Mono.Since(due))
+	if now.Awake.Since(v.now.Awake) < now.Mono.Since(v.now.Mono) {
+		v.stalledAt = now.Awake
+	}
 	v.now = now
 }
 
