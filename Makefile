@@ -1,4 +1,4 @@
-.PHONY: build release test-release test test-long test-integration race fuzz lint demo bench generate known-misses mutants model
+.PHONY: build release test-release test test-long test-long-sim test-long-rest test-integration race fuzz lint demo bench generate known-misses mutants model
 
 MODULE = github.com/kestrel-odds/homeward
 # The server's module and the SDK's two, api and client. The pattern ./... would leave those out.
@@ -21,9 +21,15 @@ test: lint
 	go test -short -timeout 9m -parallel 4 $(PACKAGES)
 
 # The packages in which -short leaves something out: longer searches, and tests that need root or strace.
-test-long:
+test-long: test-long-sim test-long-rest
+
+# It keeps every core busy, which would make the leases of real nodes lapse.
+test-long-sim:
+	go test -count 1 -timeout 40m ./internal/lab/sim
+
+test-long-rest:
 	go test -count 1 -timeout 30m -p 2 -parallel 4 \
-		$$(grep -rl --include '*_test.go' 'testing.Short()' api client cmd internal test | grep -v ^test/integration | xargs dirname | sort -u | sed 's|^|$(MODULE)/|')
+		$$(grep -rl --include '*_test.go' 'testing.Short()' api client cmd internal test | grep -v -e ^test/integration -e ^internal/lab/sim/ | xargs dirname | sort -u | sed 's|^|$(MODULE)/|')
 
 # Homeward beside the real PostgreSQL, Chromium, Prometheus, HAProxy, Node.js and Java; see test/integration/doc.go.
 # It lints the TypeScript and the Java too.

@@ -66,5 +66,8 @@ It had grown to 529 s by f39fe68. The fourteen slowest tests of `test/e2e` then 
 CI had taken 1,335 s, one step after another. It now runs four lanes side by side, each pinned to cores of its own, since a search that shares cores with a cluster makes its leases lapse. With fewer than 16 cores they take turns.
 Whole runs took 781 and 796 s, on 32 cores that other work kept busy. We have not timed it on a quiet machine, or on a small one.
 
+By `a162e397` a run took 36 to 50 minutes. The simulator's long tests ran in the lane of real clusters, on the same cores, and the fuzz targets and the models waited for that lane to end.
+Those tests are now in the simulator's lane, and a waiting lane starts on whichever cores come free first.
+
 ## Decide again if
 A drill excuses a wait that an operator would not, or a scenario changes members during a fault: the drill knows only each shard's latest voters.
