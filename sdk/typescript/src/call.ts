@@ -1,25 +1,25 @@
+import type { DescMethodUnary, Message } from "@bufbuild/protobuf";
+import type { Attempt } from "./attempt.js";
 import { otherRegion, type Region } from "./cluster.js";
 import type { Surroundings } from "./connection.js";
 import { type Endpoint, Health } from "./endpoint.js";
 import { finalError, HomewardError, InDoubtError, type Key, pushbackMs } from "./errors.js";
+import type { Item } from "./items.js";
 import type { Lane } from "./lanes.js";
 import type { Router } from "./router.js";
+import { onAbort } from "./signals.js";
 
 // A failed attempt is repeated after the node's pushback and a random wait, whose range doubles between these bounds.
 const minBackoffMs = 10;
 const maxBackoffMs = 320;
-/** A node answers every request within a few seconds, so an older attempt has been lost. */
-const attemptTimeoutMs = 10_000;
-/** A hedge that the budget cannot pay for is sent all the same after this many times its usual wait. */
-const unpaidHedgeDelay = 4;
 
 /**
- * Keeps hedges to a tenth of the calls while the first node is answering others. There the trouble
- * is a slow shard, and a second copy of each request would turn its stall into an overload.
+ * Keeps hedges to one call in 32 while the first node is answering others, however long a call has waited. Such a node
+ * has a line, and a second copy of each request would double it. Those few show whether the other region is quicker.
  */
 export class HedgeBudget {
-  private static readonly callsPerHedge = 10;
-  private static readonly maxCalls = 1000;
+  private static readonly callsPerHedge = 32;
+  private static readonly maxCalls = 100 * HedgeBudget.callsPerHedge;
   private calls = HedgeBudget.maxCalls;
 
   earn(): void {
@@ -33,8 +33,9 @@ export class HedgeBudget {
   }
 }
 
-export interface Plan<Response> {
-  attempt(endpoint: Endpoint, timeoutMs: number): Promise<Response>;
+export interface Plan {
+  method: DescMethodUnary;
+  request: Message | Item;
   lane: Lane;
   /** Only a write has one. */
   key?: Key;
@@ -43,45 +44,84 @@ export interface Plan<Response> {
   first: Region;
   hedgeAfterMs: number;
   patienceMs: number;
+  signal?: AbortSignal;
+}
+
+/** What all of a client's calls share. */
+export interface Shared {
+  router: Router;
+  hedges: HedgeBudget;
+  /** Those that have no result yet. */
+  calls: Set<Call>;
+}
+
+export const reasons = { closed: "the client was closed", canceled: "the call's signal was aborted" };
+
+/** A call's attempt in one region. */
+class Leg implements Attempt {
+  constructor(
+    private readonly call: Call,
+    readonly method: DescMethodUnary,
+    readonly request: Message | Item,
+    readonly region: Region,
+    readonly endpoint: Endpoint,
+    readonly sentAt: number,
+  ) {}
+
+  answered(response: Message): void {
+    this.call.legAnswered(this, response);
+  }
+
+  failed(error: Error): void {
+    this.call.legFailed(this, error);
+  }
 }
 
 /**
  * One request, from its first attempt to its result. It has at most one attempt open in each
  * region, so a slow shard gets at most two copies however long it holds them.
  */
-export class Call<Response> {
-  readonly result: Promise<Response>;
-  private resolve!: (response: Response) => void;
+export class Call {
+  readonly result: Promise<Message>;
+  private resolve!: (response: Message) => void;
   private reject!: (error: Error) => void;
   private finished = false;
 
-  private readonly open = new Map<Region, Endpoint>();
+  private north?: Leg;
+  private south?: Leg;
   private next: Region;
   private attempts = 0;
   private failures = 0;
   private lastFailure?: string;
-  private lastSentAt = 0;
   private pushedBackUntil = 0;
-  private cancelTimer?: () => void;
+  /** By the real time. */
+  private readonly deadline: number;
+  /** By the client's clock. */
+  private advanceAt = Number.POSITIVE_INFINITY;
+  /** For the sooner of `advanceAt` and the deadline. A timer costs a tenth of what a bet does, so there is only one. */
+  private timer?: NodeJS.Timeout;
   private readonly surroundings: Surroundings;
-  private readonly deadline: NodeJS.Timeout;
+  private readonly router: Router;
+  private readonly unlisten?: () => void;
 
   constructor(
-    private readonly router: Router,
-    private readonly hedges: HedgeBudget,
-    private readonly plan: Plan<Response>,
+    private readonly shared: Shared,
+    private readonly plan: Plan,
   ) {
     this.result = new Promise((resolve, reject) => {
       this.resolve = resolve;
       this.reject = reject;
     });
-    this.surroundings = router.surroundings;
+    this.router = shared.router;
+    this.surroundings = shared.router.surroundings;
     this.next = plan.first;
-    this.deadline = setTimeout(() => this.giveUp("unanswered", `no final answer in ${plan.patienceMs} ms`), plan.patienceMs);
-    hedges.earn();
-    // To send a bet costs about as much as it cost the program to place it, so the program's own pace is enough.
-    if (plan.lane === "calls") this.surroundings.pacer.begin(this.advance);
-    else this.advance();
+    this.deadline = performance.now() + plan.patienceMs;
+    this.unlisten = plan.signal && onAbort(plan.signal, () => this.giveUp("canceled", reasons.canceled));
+    shared.calls.add(this);
+    shared.hedges.earn();
+    // To send an item costs about as much as it cost the program to make it, so the program's own pace is enough.
+    if ("carrier" in plan.request) this.advance();
+    else this.advanceInTurn();
   }
 
   /** Ends the call with no final answer. Attempts that are open run on, so a write is in doubt. */
@@ -91,30 +131,31 @@ export class Call<Response> {
   }
 
   private readonly advance = (): void => {
-    const [waitsAt, ...others] = this.open.values();
-    if (waitsAt === undefined) this.sendToBetterRegion();
-    else if (others.length === 0) this.hedge(waitsAt);
+    const { north, south } = this;
+    const now = this.surroundings.clock.now();
+    if (north === undefined && south === undefined) this.sendToBetterRegion(now);
+    else if (north !== undefined && south === undefined) this.hedge(north, "south", now);
+    else if (south !== undefined && north === undefined) this.hedge(south, "north", now);
   };
 
-  private sendToBetterRegion(): void {
-    const usual = this.router.pick(this.next);
-    const other = this.router.pick(otherRegion(this.next));
-    if (other !== undefined && (usual === undefined || other.health() < usual.health())) this.send(otherRegion(this.next), other);
-    else if (usual !== undefined) this.send(this.next, usual);
-    else this.advanceAfter(this.backoffMs()); // Only a witness is known so far.
+  private sendToBetterRegion(now: number): void {
+    const usual = this.router.pick(this.next, now);
+    const health = usual?.health(now) ?? Number.POSITIVE_INFINITY;
+    const other = health === Health.Ready ? undefined : this.router.pick(otherRegion(this.next), now);
+    if (other !== undefined && other.health(now) < health) this.send(otherRegion(this.next), other, now);
+    else if (usual !== undefined) this.send(this.next, usual, now);
+    else this.advanceAfter(this.backoffMs(), now); // Only a witness is known so far.
   }
 
-  private hedge(waitsAt: Endpoint): void {
-    const region = this.open.has("north") ? "south" : "north";
-    const endpoint = this.router.pick(region);
-    const reachable = endpoint !== undefined && endpoint.health() !== Health.Down;
-    if (reachable && this.mayHedge(waitsAt)) this.send(region, endpoint);
-    else this.advanceAfter(this.plan.hedgeAfterMs / 2);
+  private hedge(first: Leg, region: Region, now: number): void {
+    const endpoint = this.router.pick(region, now);
+    const reachable = endpoint !== undefined && endpoint.health(now) !== Health.Down;
+    if (reachable && this.mayHedge(first.endpoint)) this.send(region, endpoint, now);
+    else this.advanceAfter(Math.max(now - first.sentAt, this.plan.hedgeAfterMs) / 2, now);
   }
 
   private mayHedge(waitsAt: Endpoint): boolean {
-    const overdue = this.surroundings.clock.now() - this.lastSentAt >= unpaidHedgeDelay * this.hedgeAfterMs();
-    return overdue || this.plan.lane === "stops" || !waitsAt.isAnsweringCalls() || this.hedges.spend();
+    return this.plan.lane === "stops" || !waitsAt.isAnsweringCalls() || this.shared.hedges.spend();
   }
 
   /** It allows for the way to the nearest node. From farther than that, the other region may well be quicker. */
@@ -122,32 +163,37 @@ export class Call<Response> {
     return this.plan.hedgeAfterMs + this.router.distance.nearestMs;
   }
 
-  private send(region: Region, endpoint: Endpoint): void {
-    this.open.set(region, endpoint);
+  private send(region: Region, endpoint: Endpoint, now: number): void {
+    const { lane, method, request } = this.plan;
+    const leg = new Leg(this, method, request, region, endpoint, now);
+    this[region] = leg;
     this.attempts++;
-    this.lastSentAt = this.surroundings.clock.now();
-    this.cancelAdvance();
-    this.cancelTimer = this.surroundings.clock.after(this.hedgeAfterMs(), this.advanceInTurn);
-    this.plan.attempt(endpoint, attemptTimeoutMs).then(
-      (response) => {
-        this.finish();
-        this.resolve(response);
-      },
-      (error) => this.attemptFailed(region, endpoint, error),
-    );
+    this.advanceAfter(this.hedgeAfterMs(), now);
+    endpoint.send(lane, leg, now);
   }
 
-  private attemptFailed(region: Region, endpoint: Endpoint, error: Error): void {
+  legAnswered({ region, endpoint, sentAt }: Leg, response: Message): void {
+    const now = this.surroundings.clock.now();
+    endpoint.noteAnswer(sentAt, now);
+    if (this.finished) return;
+    const other = this[otherRegion(region)];
+    if (other !== undefined && other.sentAt < sentAt && now - sentAt < this.hedgeAfterMs()) other.endpoint.noteBeaten();
+    this.finish();
+    this.resolve(response);
+  }
+
+  legFailed({ region, endpoint }: Leg, error: Error): void {
     if (this.finished) return;
     const final = finalError(error);
     if (final === undefined) {
-      this.open.delete(region);
+      this[region] = undefined;
       this.next = otherRegion(region);
       this.lastFailure = endpoint.failure ?? `${endpoint.url}: ${error.message}`;
       // The other region's failure must not cut short a wait that this one asked for.
-      const now = performance.now();
+      const now = this.surroundings.clock.now();
+      this.surroundings.pacer.cancel(this.advance);
       this.pushedBackUntil = Math.max(this.pushedBackUntil, now + pushbackMs(error));
-      this.advanceAfter(this.pushedBackUntil - now + this.backoffMs());
+      this.advanceAfter(this.pushedBackUntil - now + this.backoffMs(), now);
     } else if (this.plan.key && this.attempts > 1 && this.speaksForOneAttempt(final)) {
       this.fail(new InDoubtError(this.plan.key, final.message));
     } else {
@@ -165,21 +211,29 @@ export class Call<Response> {
     return (limit * (1 + Math.random())) / 2;
   }
 
-  private advanceAfter(ms: number): void {
-    this.cancelAdvance();
-    const timer = setTimeout(this.advanceInTurn, ms);
-    this.cancelTimer = () => clearTimeout(timer);
+  private advanceAfter(ms: number, now: number): void {
+    this.advanceAt = now + ms;
+    this.setTimer(ms);
   }
 
-  private readonly advanceInTurn = (): void => {
+  /** Node.js keeps a list for each length of timer, so the length is a whole number. */
+  private setTimer(ms: number): void {
+    clearTimeout(this.timer);
+    this.timer = setTimeout(() => this.onTimer(), Math.max(Math.ceil(Math.min(ms, this.deadline - performance.now())), 1));
+  }
+
+  private onTimer(): void {
+    const leftMs = this.advanceAt - this.surroundings.clock.now();
+    if (this.deadline - performance.now() < 1) this.giveUp("unanswered", `no final answer in ${this.plan.patienceMs} ms`);
+    else if (leftMs >= 1) this.setTimer(leftMs);
+    else this.advanceInTurn();
+  }
+
+  private advanceInTurn(): void {
+    this.advanceAfter(Number.POSITIVE_INFINITY, 0);
     if (this.plan.lane === "stops") this.advance();
     else if (this.plan.lane === "streams") this.surroundings.pacer.goOn(this.advance);
     else this.surroundings.pacer.begin(this.advance);
-  };
-
-  private cancelAdvance(): void {
-    this.cancelTimer?.();
-    this.surroundings.pacer.cancel(this.advance);
   }
 
   private fail(error: Error): void {
@@ -189,7 +243,9 @@ export class Call<Response> {
 
   private finish(): void {
     this.finished = true;
-    this.cancelAdvance();
-    clearTimeout(this.deadline);
+    this.surroundings.pacer.cancel(this.advance);
+    clearTimeout(this.timer);
+    this.unlisten?.();
+    this.shared.calls.delete(this);
   }
 }

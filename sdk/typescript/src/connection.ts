@@ -1,26 +1,19 @@
-import {
-  create,
-  type DescMessage,
-  type DescMethodUnary,
-  fromBinary,
-  type MessageInitShape,
-  type MessageShape,
-  toBinary,
-} from "@bufbuild/protobuf";
+import type { DescMethodUnary, Message } from "@bufbuild/protobuf";
 import { EmptySchema } from "@bufbuild/protobuf/wkt";
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import type { Address } from "./address.js";
-import { BetStream } from "./bets.js";
+import { type Attempt, attemptTimeoutMs } from "./attempt.js";
 import type { Clock } from "./clock.js";
 import type { Cluster } from "./cluster.js";
+import { decode } from "./decode.js";
 import { finalError } from "./errors.js";
 import { ClusterService, type GetStatusResponse } from "./gen/homeward/v1/cluster_pb.js";
-import { RecordKind } from "./gen/homeward/v1/record_pb.js";
-import { writeOf } from "./kinds.js";
+import type { Carrier } from "./items.js";
 import type { Lane } from "./lanes.js";
 import type { Pacer } from "./pacer.js";
 import { Session } from "./session.js";
+import { Stream } from "./stream.js";
 
 /** Far above the largest page that a node sends. */
 const maxResponseBytes = 64 << 20;
@@ -46,8 +39,7 @@ export class Connection {
   isOpen = false;
   readonly transport: Transport;
   private readonly session: Session;
-  /** By whether they move funds, which needs a role of its own. */
-  private readonly streams = new Map<boolean, BetStream>();
+  private readonly streams = new Map<Carrier, Stream>();
   private answers = 0;
   private checking?: Promise<Check>;
 
@@ -71,22 +63,16 @@ export class Connection {
     });
   }
 
-  async call<I extends DescMessage, O extends DescMessage>(
-    method: DescMethodUnary<I, O>,
-    request: MessageInitShape<I>,
-    timeoutMs: number,
-  ): Promise<MessageShape<O>> {
-    const write = writeOf(method);
-    if (this.lane === "streams" && write !== undefined) {
-      const { record, durableIn } = await this.streamFor(write.kind).send(write, request, timeoutMs);
-      this.answers++;
-      return create(method.output as DescMessage, { record, durableIn }) as MessageShape<O>;
+  send(attempt: Attempt): void {
+    const { method, request } = attempt;
+    if ("carrier" in request) {
+      this.streamOf(request.carrier).send(request.bytes, attempt);
+      return;
     }
-    // Taken for an Empty, the answer keeps its bytes. Many pages may come in one turn, and to decode them all would hold the event loop.
-    const { message } = await this.transport.unary({ ...method, output: EmptySchema }, undefined, timeoutMs, undefined, request);
-    this.answers++;
-    if (this.lane === "calls") await this.surroundings.pacer.turn();
-    return fromBinary(method.output, toBinary(EmptySchema, message));
+    this.callAlone(method, request).then(
+      (response) => attempt.answered(response),
+      (error) => attempt.failed(error),
+    );
   }
 
   /** Asks for the node's status, unless that is under way. */
@@ -123,13 +109,19 @@ export class Connection {
     }
   }
 
-  private streamFor(kind: RecordKind): BetStream {
-    const movesFunds = kind === RecordKind.RELEASE || kind === RecordKind.PAYOUT || kind === RecordKind.REVERSAL;
-    let stream = this.streams.get(movesFunds);
+  private streamOf(carrier: Carrier): Stream {
+    let stream = this.streams.get(carrier);
     if (stream === undefined || stream.ended) {
-      stream = new BetStream(this.transport, this.surroundings.pacer, movesFunds);
-      this.streams.set(movesFunds, stream);
+      stream = new Stream(this.transport, this.surroundings.pacer, carrier, () => this.answers++);
+      this.streams.set(carrier, stream);
     }
     return stream;
+  }
+
+  private async callAlone(method: DescMethodUnary, request: Message): Promise<Message> {
+    const { message } = await this.transport.unary({ ...method, output: EmptySchema }, undefined, attemptTimeoutMs, undefined, request);
+    this.answers++;
+    if (this.lane === "calls") await this.surroundings.pacer.turn(); // Many pages may come in one turn, and would hold the event loop.
+    return decode(method.output, message);
   }
 }

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import type { Address } from "./address.js";
+import type { Attempt } from "./attempt.js";
 import { Connection, type Surroundings } from "./connection.js";
 import { RoundTrip } from "./distance.js";
 import type { GetStatusResponse } from "./gen/homeward/v1/cluster_pb.js";
@@ -11,10 +11,16 @@ const statusEveryMs = 500;
 const statusesPerCheck = 10;
 /** A node that returns is ready at once, but has yet to fetch its log, and a bet would wait there meanwhile. */
 const statusesToSettle = 2;
+/** How long new calls keep away from a node that is late while the other region is quick. */
+const passedOverMs = 1000;
+/** What each call counts for in the mean wait. */
+const weightOfWait = 1 / 16;
 
 /** How promising a node is for the next attempt, from best to worst. */
 export enum Health {
   Ready,
+  /** It answers late, and the other region has been seen to be quick. */
+  Late,
   /** It has not said that it is ready and hears an owner. */
   Unready,
   /** It owes an answer, and has given none for its round trip and the time of a hedge. */
@@ -34,6 +40,9 @@ export class Endpoint {
   private readonly closing = new AbortController();
   private goodStatusesNeeded = 1;
   private answeredAt = Number.NEGATIVE_INFINITY;
+  /** The mean, of its last few answers. */
+  private waitMs = 0;
+  private lateUntil = 0;
   /** When the first request was sent since the node last answered any. */
   private owedSince?: number;
 
@@ -52,29 +61,37 @@ export class Endpoint {
     return this.address.origin;
   }
 
-  health(): Health {
+  health(now = this.now()): Health {
     if (this.failure !== undefined) return Health.Down;
-    const owedForMs = this.owedSince === undefined ? 0 : this.now() - this.owedSince;
+    const owedForMs = this.owedSince === undefined ? 0 : now - this.owedSince;
     if (owedForMs >= this.silentAfterMs + (this.roundTrip.ms ?? 0)) return Health.Silent;
-    return this.goodStatusesNeeded > 0 ? Health.Unready : Health.Ready;
+    if (this.goodStatusesNeeded > 0) return Health.Unready;
+    return now < this.lateUntil ? Health.Late : Health.Ready;
   }
 
-  /** Whether it is deciding other calls. Statuses do not count, since a node that is cut off still gives those. */
+  /**
+   * Whether it is deciding other calls. Statuses do not count, since a node that is cut off still gives those. The answers
+   * from a long line come in bunches, and a gap between two must not have the whole line hedged.
+   */
   isAnsweringCalls(): boolean {
-    return this.now() - this.answeredAt < this.silentAfterMs / 2;
+    return this.now() - this.answeredAt < Math.max(this.silentAfterMs / 2, this.waitMs / 4);
   }
 
-  async call<I extends DescMessage, O extends DescMessage>(
-    lane: Lane,
-    method: DescMethodUnary<I, O>,
-    request: MessageInitShape<I>,
-    timeoutMs: number,
-  ): Promise<MessageShape<O>> {
-    this.owedSince ??= this.now();
-    const response = await this.connections[lane].call(method, request, timeoutMs);
+  /** A call that waited here has been answered quickly by the other region. That may have been a straggler, so the mean decides. */
+  noteBeaten(): void {
+    if (this.waitMs > this.silentAfterMs + (this.roundTrip.ms ?? 0)) this.lateUntil = this.now() + passedOverMs;
+  }
+
+  /** The attempt must pass on its answer to `noteAnswer`. */
+  send(lane: Lane, attempt: Attempt, now: number): void {
+    this.owedSince ??= now;
+    this.connections[lane].send(attempt);
+  }
+
+  noteAnswer(sentAt: number, now: number): void {
     this.owedSince = undefined;
-    this.answeredAt = this.now();
-    return response;
+    this.answeredAt = now;
+    this.waitMs += weightOfWait * (now - sentAt - this.waitMs);
   }
 
   /** Asks for the node's status until `close`. */

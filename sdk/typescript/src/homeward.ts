@@ -1,7 +1,14 @@
 import { randomUUID } from "node:crypto";
-import { type DescMessage, type DescMethodUnary, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import {
+  type DescMessage,
+  type DescMethodUnary,
+  isMessage,
+  type Message,
+  type MessageInitShape,
+  type MessageShape,
+} from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
-import { Call, HedgeBudget } from "./call.js";
+import { Call, HedgeBudget, type Plan, reasons, type Shared } from "./call.js";
 import { Clock } from "./clock.js";
 import { type Cluster, type Region, validated } from "./cluster.js";
 import { HomewardError, InDoubtError, type Key } from "./errors.js";
@@ -28,6 +35,7 @@ import {
   type ReversePayoutRequestSchema,
 } from "./gen/homeward/v1/market_pb.js";
 import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
+import { itemOf } from "./items.js";
 import { onlyReads, resolvers, writeOf } from "./kinds.js";
 import { laneOf } from "./lanes.js";
 import { Pacer } from "./pacer.js";
@@ -74,8 +82,7 @@ export interface EntryReceipt {
 export class Homeward {
   private readonly options: Required<Omit<Options, "region">> & Pick<Options, "region">;
   private readonly router: Router;
-  private readonly hedges = new HedgeBudget();
-  private readonly calls = new Set<Pick<Call<unknown>, "giveUp">>();
+  private readonly shared: Shared;
   private readonly closing = new AbortController();
   private mayUseNewFields = false;
 
@@ -83,9 +90,10 @@ export class Homeward {
   constructor(cluster: Cluster, { region, patienceMs = 30_000, hedgeAfterMs = 120, maxInFlight = 50_000 }: Options = {}) {
     if (region !== undefined && region !== "north" && region !== "south")
       throw new TypeError(`unknown region "${region}": use north or south`);
-    requireInRange({ patienceMs, hedgeAfterMs, maxInFlight });
+    for (const [name, value] of Object.entries({ patienceMs, hedgeAfterMs, maxInFlight })) requireInRange(name, value);
     this.options = { region, patienceMs, hedgeAfterMs, maxInFlight };
     this.router = new Router({ cluster: validated(cluster), clock: new Clock(), pacer: new Pacer() }, hedgeAfterMs);
+    this.shared = { router: this.router, hedges: new HedgeBudget(), calls: new Set() };
   }
 
   /**
@@ -238,54 +246,61 @@ export class Homeward {
   /** Drops the connections, and ends every call that has no result yet: a write ends in doubt. */
   close(): void {
     this.closing.abort();
-    for (const call of this.calls) call.giveUp("closed", reasons.closed);
+    for (const call of this.shared.calls) call.giveUp("closed", reasons.closed);
     this.router.close();
     this.router.surroundings.clock.stop();
   }
 
-  private async call<I extends DescMessage, O extends DescMessage>(
+  /** It is not async, for the reason that an `Attempt` is no promise. */
+  private call<I extends DescMessage, O extends DescMessage>(
     method: DescMethodUnary<I, O>,
     init: MessageInitShape<I>,
     key: Key | undefined,
-    { signal, patienceMs = this.options.patienceMs, hedgeAfterMs = this.options.hedgeAfterMs }: CallOptions = {},
+    options?: CallOptions,
   ): Promise<MessageShape<O>> {
-    requireInRange({ patienceMs, hedgeAfterMs });
+    try {
+      const plan = this.plan(method, init, key, options);
+      const heldBack = !this.mayUseNewFields && isMessage(plan.request) && usesNewFields(plan.request);
+      return (heldBack ? this.startOnceUpgraded(plan) : this.start(plan)) as Promise<MessageShape<O>>;
+    } catch (error) {
+      return Promise.reject(error);
+    }
+  }
+
+  private plan<I extends DescMessage>(
+    method: DescMethodUnary<I>,
+    init: MessageInitShape<I>,
+    key: Key | undefined,
+    { signal, patienceMs = this.options.patienceMs, hedgeAfterMs = this.options.hedgeAfterMs }: CallOptions = {},
+  ): Plan {
+    requireInRange("patienceMs", patienceMs);
+    requireInRange("hedgeAfterMs", hedgeAfterMs);
     if (method.idempotency === MethodOptions_IdempotencyLevel.IDEMPOTENCY_UNKNOWN) {
       throw new HomewardError("invalid", `${method.name} is not safe to repeat: call it at one node, with a stock client`);
     }
     this.requireOpen(signal);
     if (key !== undefined) requireExact(method.input, init, key.kind ?? RecordKind.BET);
-    const request = snapshot(method.input, init);
-    if (!this.mayUseNewFields && usesNewFields(request)) {
-      const began = performance.now();
-      requireNewFields(await this.read(ClusterService.method.getStatus, {}, { signal, patienceMs, hedgeAfterMs }));
-      this.mayUseNewFields = true;
-      this.requireOpen(signal);
-      patienceMs = Math.max(1, patienceMs - (performance.now() - began));
-    }
-    const lane = laneOf(method, request);
-    if (this.calls.size >= this.options.maxInFlight + (lane === "stops" ? stopsBeyondBusy : 0)) {
+    const request = itemOf(method, init) ?? snapshot(method.input, init);
+    const mayBeHalfMade =
+      isMessage(request, HaltRequestSchema) || (isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1);
+    const first = this.options.region ?? homeOf(key ?? keyOf(init));
+    return { method, request, lane: laneOf(request), key, mayBeHalfMade, first, hedgeAfterMs, patienceMs, signal };
+  }
+
+  private async startOnceUpgraded(plan: Plan): Promise<Message> {
+    const { signal, patienceMs, hedgeAfterMs } = plan;
+    const began = performance.now();
+    requireNewFields(await this.read(ClusterService.method.getStatus, {}, { signal, patienceMs, hedgeAfterMs }));
+    this.mayUseNewFields = true;
+    this.requireOpen(signal);
+    return this.start({ ...plan, patienceMs: Math.max(1, patienceMs - (performance.now() - began)) });
+  }
+
+  private start(plan: Plan): Promise<Message> {
+    if (this.shared.calls.size >= this.options.maxInFlight + (plan.lane === "stops" ? stopsBeyondBusy : 0)) {
       throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
     }
-
-    const call = new Call(this.router, this.hedges, {
-      attempt: (endpoint, timeoutMs) => endpoint.call(lane, method, request, timeoutMs),
-      lane,
-      key,
-      mayBeHalfMade:
-        isMessage(request, HaltRequestSchema) || (isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1),
-      first: this.options.region ?? homeOf(key ?? keyOf(request)),
-      hedgeAfterMs,
-      patienceMs,
-    });
-    this.calls.add(call);
-    const unlisten = onAbort(signal, () => call.giveUp("canceled", reasons.canceled));
-    try {
-      return await call.result;
-    } finally {
-      unlisten();
-      this.calls.delete(call);
-    }
+    return new Call(this.shared, plan).result;
   }
 
   private requireOpen(signal: AbortSignal | undefined): void {
@@ -293,8 +308,6 @@ export class Homeward {
     if (signal?.aborted) throw stopped("canceled");
   }
 }
-
-const reasons = { closed: "the client was closed", canceled: "the call's signal was aborted" };
 
 function stopped(failure: keyof typeof reasons): HomewardError {
   return new HomewardError(failure, reasons[failure]);
@@ -313,7 +326,7 @@ function keyOf(request: object, kind = RecordKind.BET): Key {
 /** Where a request is answered soonest. A funded bet is debited before it is placed, so that is where its account lives. */
 function homeOf({ market, account, kind = RecordKind.BET }: Key): Region {
   const startsAtAccount = (kind === RecordKind.BET || kind === RecordKind.ENTRY) && /^(north|south)\./.test(account);
-  return (startsAtAccount ? account : market).startsWith("south.") ? "south" : "north";
+  return /^south\./.test(startsAtAccount ? account : market) ? "south" : "north";
 }
 
 function entryReceipt({ entry, durableIn }: Partial<EntryReceipt>, request: object): EntryReceipt {
@@ -329,8 +342,6 @@ function receipt({ record, durableIn }: Partial<Receipt>, key: Key): Receipt {
 /** Node.js fires a longer timer at once. */
 const maxOption = 2 ** 31 - 1;
 
-function requireInRange(options: { [name: string]: number }): void {
-  for (const [name, value] of Object.entries(options)) {
-    if (!(value > 0 && value <= maxOption)) throw new RangeError(`${name} is ${value}: it must be above 0, and at most ${maxOption}`);
-  }
+function requireInRange(name: string, value: number): void {
+  if (!(value > 0 && value <= maxOption)) throw new RangeError(`${name} is ${value}: it must be above 0, and at most ${maxOption}`);
 }

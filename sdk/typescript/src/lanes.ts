@@ -1,11 +1,10 @@
-import { type DescMethod, isMessage, type Message } from "@bufbuild/protobuf";
-import { BetStream } from "./bets.js";
+import { isMessage, type Message } from "@bufbuild/protobuf";
 import { SetAccountStatusRequestSchema } from "./gen/homeward/v1/account_pb.js";
 import { AccountStatus } from "./gen/homeward/v1/entry_pb.js";
 import { HaltRequestSchema } from "./gen/homeward/v1/halt_pb.js";
 import { SetMarketStatusesRequestSchema, SetMarketStatusRequestSchema } from "./gen/homeward/v1/market_pb.js";
 import { MarketStatus } from "./gen/homeward/v1/record_pb.js";
-import { writeOf } from "./kinds.js";
+import type { Item } from "./items.js";
 
 /**
  * Which of a node's three connections a request takes. Whatever shares a connection waits for the bytes
@@ -13,10 +12,9 @@ import { writeOf } from "./kinds.js";
  */
 export type Lane = "streams" | "calls" | "stops";
 
-export function laneOf(method: Pick<DescMethod, "name">, request: Message): Lane {
-  if (isStop(request)) return "stops";
-  const write = writeOf(method);
-  return write !== undefined && BetStream.carries(write, request) ? "streams" : "calls";
+export function laneOf(request: Message | Item): Lane {
+  if ("carrier" in request) return request.carrier.lane;
+  return isStop(request) ? "stops" : "calls";
 }
 
 /** A stop keeps bets out: it suspends or closes markets, halts them all, or restricts an account. Bets get in until it is decided. */

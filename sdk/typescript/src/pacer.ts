@@ -33,6 +33,7 @@ export class Pacer {
   }
 
   cancel(step: () => void): void {
+    if (!this.running) return; // Most calls never have a step, and to look one up would make it a hash code.
     this.underWay.delete(step);
     this.fresh.delete(step);
   }

@@ -20,17 +20,22 @@ export class Router {
     this.given = new Set(this.endpoints.keys());
   }
 
-  /** An address whose site is unknown serves both regions. */
   at(site: Region | "witness"): Endpoint[] {
-    return [...this.endpoints.values()].filter((e) => e.site === site || (e.site === undefined && site !== "witness"));
+    return [...this.endpoints.values()].filter((endpoint) => serves(endpoint, site));
   }
 
   /** Returns any one of a region's healthiest nodes. */
-  pick(region: Region): Endpoint | undefined {
-    const rated = this.at(region).map((endpoint) => ({ endpoint, health: endpoint.health() }));
-    const best = Math.min(...rated.map(({ health }) => health));
-    const equals = rated.filter(({ health }) => health === best);
-    return equals[Math.floor(Math.random() * equals.length)]?.endpoint;
+  pick(region: Region, now = this.surroundings.clock.now()): Endpoint | undefined {
+    let picked: Endpoint | undefined;
+    let best = Number.POSITIVE_INFINITY;
+    for (const endpoint of this.endpoints.values()) {
+      if (!serves(endpoint, region)) continue;
+      const rank = endpoint.health(now) + Math.random();
+      if (rank >= best) continue;
+      picked = endpoint;
+      best = rank;
+    }
+    return picked;
   }
 
   close(): void {
@@ -68,6 +73,11 @@ export class Router {
       }
     }
   }
+}
+
+/** An address whose site is unknown serves both regions. */
+function serves(endpoint: Endpoint, site: Region | "witness"): boolean {
+  return endpoint.site === site || (endpoint.site === undefined && site !== "witness");
 }
 
 function located(nodes: ClusterNode[]): { address: Address; site?: string }[] {

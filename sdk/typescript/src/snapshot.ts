@@ -26,8 +26,11 @@ export function snapshot<I extends DescMessage>(schema: I, init: MessageInitShap
 
 /** Copies a request's own properties, and the fields that it inherits, such as a class's getters. A spread would drop those. */
 export function fieldsOf<Init extends object>(schema: DescMessage, init: Init): Init {
-  const given = schema.fields.filter(({ localName }) => localName in init);
-  return { ...init, ...Object.fromEntries(given.map(({ localName }) => [localName, Reflect.get(init, localName)])) };
+  const copy = Object.assign({}, init);
+  for (const { localName } of schema.fields) {
+    if (localName in init && !Object.hasOwn(copy, localName)) Reflect.set(copy, localName, Reflect.get(init, localName));
+  }
+  return copy;
 }
 
 /**
@@ -39,18 +42,19 @@ export function requireExact(schema: DescMessage, init: object, kind?: number): 
   for (const field of schema.fields) {
     const value: unknown = Reflect.get(init, field.localName);
     if (value === undefined) continue;
-    const items = field.fieldKind === "list" ? value : [value];
-    if (!Array.isArray(items)) throw new HomewardError("invalid", `give ${field.localName} as an array`);
-    for (const item of items) requireExactValue(field, item);
+    if (field.fieldKind !== "list") requireExactValue(field, value);
+    else if (!Array.isArray(value)) throw new HomewardError("invalid", `give ${field.localName} as an array`);
+    else for (const item of value) requireExactValue(field, item);
   }
 }
 
 /** It lets in what protobuf adds to a message, and what a `Key` of this kind has beyond its request's fields. */
 export function requireKnownFields(schema: DescMessage, init: object, kind?: number): void {
-  for (const [name, value] of Object.entries(init)) {
+  for (const name of Object.keys(init)) {
+    if (Object.hasOwn(schema.field, name) || name === "$typeName" || name === "$unknown") continue;
+    const value: unknown = Reflect.get(init, name);
     const isOfItsKey = name === "kind" ? value === kind : value === "" && ["market", "account", "requestId"].includes(name);
-    const isKnown = Object.hasOwn(schema.field, name) || name === "$typeName" || name === "$unknown";
-    if (value !== undefined && !isKnown && !isOfItsKey) throw new HomewardError("invalid", `${schema.name} has no field ${name}`);
+    if (value !== undefined && !isOfItsKey) throw new HomewardError("invalid", `${schema.name} has no field ${name}`);
   }
 }
 

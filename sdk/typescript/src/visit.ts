@@ -1,6 +1,8 @@
-import { createClient } from "@connectrpc/connect";
+import { EmptySchema } from "@bufbuild/protobuf/wkt";
+import { createAsyncIterable } from "@connectrpc/connect/protocol";
 import type { Address } from "./address.js";
 import { Connection, type Surroundings } from "./connection.js";
+import { decode } from "./decode.js";
 import { FeedService, type ReadFeedRequest, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import { tearDown } from "./session.js";
 
@@ -46,8 +48,11 @@ export class Visit {
   private async receive(request: ReadFeedRequest): Promise<void> {
     const { signal } = this.left;
     try {
-      for await (const page of createClient(FeedService, this.connection.transport).readFeed(request, { signal: this.hangUp.signal })) {
-        await this.hand(page, request.follow);
+      const method = FeedService.method.readFeed;
+      const raw = { ...method, output: EmptySchema };
+      const pages = await this.connection.transport.stream(raw, this.hangUp.signal, undefined, undefined, createAsyncIterable([request]));
+      for await (const page of pages.message) {
+        await this.hand(decode(method.output, page), request.follow);
         await this.surroundings.pacer.turn(); // Many more may have come, and the next is decoded as soon as it is asked for.
       }
       signal.throwIfAborted(); // A stream that we cut short must not pass for one that has ended.
