@@ -6,11 +6,7 @@ import com.kestrelodds.homeward.v1.CreateMarketsRequest;
 import com.kestrelodds.homeward.v1.HaltRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -21,10 +17,8 @@ final class Call<Q extends Message, R> {
   // A failed attempt is repeated after the node's pushback and a random wait, whose range doubles between these bounds.
   private static final long MIN_BACKOFF = Duration.ofMillis(10).toNanos();
   private static final long MAX_BACKOFF = Duration.ofMillis(320).toNanos();
-  /** A node answers every request within a few seconds, so an older attempt has been lost. */
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
-  /** A hedge that the budget cannot pay for is sent all the same after this many times its usual wait. */
-  private static final int UNPAID_HEDGE_DELAY = 4;
+  /** A cancelled timer is kept until it is due, so none is set for longer than this. */
+  private static final long LONGEST_TIMER = Duration.ofSeconds(1).toNanos();
 
   /** What a call may have done if it gets no answer. */
   enum Effect {
@@ -35,33 +29,38 @@ final class Call<Q extends Message, R> {
   final CompletableFuture<R> result = new CompletableFuture<>();
   final Lane lane;
 
+  private final Session session;
   private final Loop loop;
   private final Router router;
-  private final HedgeBudget hedges;
   private final MethodDescriptor<Q, R> method;
   private final Q request;
+  private final Carrier<?, ?> carrier;
   private final Effect effect;
   private final Duration patience;
   private final long hedgeAfter;
   private final long deadline;
 
-  private final Map<Region, Endpoint> open = new EnumMap<>(Region.class);
+  /** By the ordinal of their region. */
+  private final Leg[] open = new Leg[2];
   private Region next;
   private int attempts;
   private long backoffLimit = MIN_BACKOFF;
   private String lastFailure;
-  private long lastSentAt;
   private long pushedBackUntil;
-  private Future<?> timer = CompletableFuture.completedFuture(null);
+  private long advanceAt;
+  /** For the sooner of that and the deadline. */
+  private Loop.Timer timer;
+  private boolean finished;
 
   Call(Session session, Options options, MethodDescriptor<Q, R> method, Q request, Effect effect) {
+    this.session = session;
     loop = session.loop;
     router = session.router;
-    hedges = session.hedges;
     this.method = method;
     this.request = request;
     this.effect = effect;
-    lane = Lane.of(method, request);
+    carrier = Carrier.of(method, request);
+    lane = Lane.of(carrier, request);
     patience = options.patience;
     // It allows for the way to the nearest node. From farther than that, the other region may well be quicker.
     hedgeAfter = options.hedgeAfter.toNanos() + router.distance.nearest;
@@ -70,76 +69,100 @@ final class Call<Q extends Message, R> {
   }
 
   void start() {
-    Runnable expire = () -> giveUp(Failure.UNANSWERED, "no final answer in " + patience.toMillis() + " ms");
-    Future<?> expiry = loop.after(lane, deadline - loop.now(), expire);
-    result.whenComplete((response, error) -> {
-      expiry.cancel(false);
-      timer.cancel(false);
-    });
-    hedges.earn();
-    advance();
+    session.hedges.earn();
+    advance(loop.now());
   }
 
   /** Ends the call with no final answer. Attempts that are open run on, so a write is in doubt. */
   void giveUp(Failure failure, String reason) {
     String why = lastFailure == null ? reason : reason + "; last error: " + lastFailure;
-    boolean writes = effect == Effect.WRITES;
-    result.completeExceptionally(writes ? new InDoubtException(Key.of(method, request), why) : new HomewardException(failure, why));
+    finishWith(effect == Effect.WRITES ? new InDoubtException(Key.of(method, request), why) : new HomewardException(failure, why));
   }
 
-  private void advance() {
-    if (open.isEmpty()) {
-      sendToBetterRegion();
-    } else if (open.size() == 1) {
-      hedge(open.keySet().iterator().next());
+  private Leg legIn(Region region) {
+    return open[region.ordinal()];
+  }
+
+  private void advance(long now) {
+    Leg north = legIn(Region.NORTH);
+    Leg south = legIn(Region.SOUTH);
+    if (north == null && south == null) {
+      sendToBetterRegion(now);
+    } else if (north == null || south == null) {
+      hedge(north == null ? south : north, now);
+    } else {
+      advanceAt(deadline, now);
     }
   }
 
-  private void sendToBetterRegion() {
-    Endpoint usual = router.pick(next).orElse(null);
-    Endpoint other = router.pick(next.other()).orElse(null);
-    if (other != null && (usual == null || other.health().compareTo(usual.health()) < 0)) {
-      send(next.other(), other);
+  private void sendToBetterRegion(long now) {
+    Endpoint usual = router.pick(next, now);
+    Endpoint other = usual != null && usual.health(now) == Endpoint.Health.READY ? null : router.pick(next.other(), now);
+    if (other != null && (usual == null || other.health(now).compareTo(usual.health(now)) < 0)) {
+      send(next.other(), other, now);
     } else if (usual != null) {
-      send(next, usual);
+      send(next, usual, now);
     } else {
-      advanceAfter(backoff()); // Only a witness is known so far.
+      advanceAt(now + backoff(), now); // Only a witness is known so far.
     }
   }
 
-  private void hedge(Region waitsIn) {
-    Optional<Endpoint> reachable = router.pick(waitsIn.other()).filter(endpoint -> endpoint.health() != Endpoint.Health.DOWN);
-    if (reachable.isPresent() && mayHedge(open.get(waitsIn))) {
-      send(waitsIn.other(), reachable.get());
+  private void hedge(Leg first, long now) {
+    Endpoint endpoint = router.pick(first.region.other(), now);
+    if (endpoint != null && endpoint.health(now) != Endpoint.Health.DOWN && mayHedge(first.endpoint, now)) {
+      send(first.region.other(), endpoint, now);
     } else {
-      advanceAfter(hedgeAfter / 2);
+      advanceAt(now + Math.max(now - first.sentAt, hedgeAfter) / 2, now);
     }
   }
 
-  private boolean mayHedge(Endpoint waitsAt) {
-    boolean overdue = loop.now() - lastSentAt >= UNPAID_HEDGE_DELAY * hedgeAfter;
-    return overdue || lane == Lane.STOPS || !waitsAt.isAnsweringCalls() || hedges.spend();
+  private boolean mayHedge(Endpoint waitsAt, long now) {
+    return lane == Lane.STOPS || !waitsAt.isAnsweringCalls(now) || session.hedges.spend();
   }
 
-  private void send(Region region, Endpoint endpoint) {
-    open.put(region, endpoint);
+  private void send(Region region, Endpoint endpoint, long now) {
+    Leg leg = new Leg(this, region, endpoint, now);
+    open[region.ordinal()] = leg;
     attempts++;
-    lastSentAt = loop.now();
-    advanceAfter(hedgeAfter);
-    endpoint.call(lane, method, request, ATTEMPT_TIMEOUT, reply -> {
-      if (reply.status.isOk()) {
-        result.complete(reply.message);
-      } else if (!result.isDone()) {
-        HomewardException.ifFinal(reply.status).ifPresentOrElse(this::fail, () -> retry(region, reply));
-      }
-    });
+    advanceAt(now + hedgeAfter, now);
+    endpoint.send(lane, carrier, leg);
+  }
+
+  @SuppressWarnings("unchecked") // A reply has the response of the attempt's method.
+  private void end(Leg leg, Reply<?> reply) {
+    long now = loop.now();
+    if (reply.status.isOk()) {
+      leg.endpoint.noteAnswer(leg.sentAt, now);
+    }
+    if (finished) {
+      return;
+    }
+    if (!reply.status.isOk()) {
+      HomewardException.ifFinal(reply.status).ifPresentOrElse(this::fail, () -> retry(leg, reply, now));
+      return;
+    }
+    Leg other = legIn(leg.region.other());
+    if (other != null && other.sentAt < leg.sentAt && now - leg.sentAt < hedgeAfter) {
+      other.endpoint.noteBeaten(now);
+    }
+    finish(() -> result.complete((R) reply.message));
   }
 
   private void fail(HomewardException error) {
     // Another attempt may have got in at a node that still took the token, or been recorded in some shards before it met a conflict.
     boolean ofOneAttempt = error.failure() == Failure.DENIED || error.failure() == Failure.CONFLICT && mayBeHalfMade();
     boolean mayHaveGotIn = ofOneAttempt && effect == Effect.WRITES && attempts > 1;
-    result.completeExceptionally(mayHaveGotIn ? new InDoubtException(Key.of(method, request), error.getMessage()) : error);
+    finishWith(mayHaveGotIn ? new InDoubtException(Key.of(method, request), error.getMessage()) : error);
+  }
+
+  private void finishWith(Exception error) {
+    finish(() -> result.completeExceptionally(error));
+  }
+
+  private void finish(Runnable completion) {
+    finished = true;
+    timer.cancel();
+    session.finish(this, completion);
   }
 
   private boolean mayBeHalfMade() {
@@ -147,14 +170,13 @@ final class Call<Q extends Message, R> {
         || request instanceof CreateMarketsRequest && ((CreateMarketsRequest) request).getMarketsCount() > 1;
   }
 
-  private void retry(Region failedIn, Reply<R> reply) {
-    Endpoint endpoint = open.remove(failedIn);
-    next = failedIn.other();
-    lastFailure = endpoint.failure != null ? endpoint.failure : endpoint.url + ": " + reply.describe();
+  private void retry(Leg failed, Reply<?> reply, long now) {
+    open[failed.region.ordinal()] = null;
+    next = failed.region.other();
+    lastFailure = failed.endpoint.failure != null ? failed.endpoint.failure : failed.endpoint.url + ": " + reply.describe();
     // The other region's failure must not cut short a wait that this one asked for.
-    long now = loop.now();
     pushedBackUntil = Math.max(pushedBackUntil, now + reply.pushback.toNanos());
-    advanceAfter(pushedBackUntil - now + backoff());
+    advanceAt(pushedBackUntil + backoff(), now);
   }
 
   private long backoff() {
@@ -163,8 +185,52 @@ final class Call<Q extends Message, R> {
     return ThreadLocalRandom.current().nextLong(limit / 2, limit);
   }
 
-  private void advanceAfter(long nanos) {
-    timer.cancel(false);
-    timer = loop.after(lane, nanos, this::advance);
+  private void advanceAt(long time, long now) {
+    advanceAt = time;
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = loop.at(lane, Math.min(Math.min(time, deadline), now + LONGEST_TIMER), this::onTimer);
+  }
+
+  private void onTimer() {
+    long now = loop.now();
+    if (now >= deadline) {
+      giveUp(Failure.UNANSWERED, "no final answer in " + patience.toMillis() + " ms");
+    } else if (now >= advanceAt) {
+      advance(now);
+    } else {
+      advanceAt(advanceAt, now);
+    }
+  }
+
+  /** A call's attempt in one region. */
+  private static final class Leg implements Attempt {
+    private final Call<?, ?> call;
+    private final Region region;
+    private final Endpoint endpoint;
+    private final long sentAt;
+
+    Leg(Call<?, ?> call, Region region, Endpoint endpoint, long sentAt) {
+      this.call = call;
+      this.region = region;
+      this.endpoint = endpoint;
+      this.sentAt = sentAt;
+    }
+
+    @Override
+    public MethodDescriptor<?, ?> method() {
+      return call.method;
+    }
+
+    @Override
+    public Message request() {
+      return call.request;
+    }
+
+    @Override
+    public void end(Reply<?> reply) {
+      call.end(this, reply);
+    }
   }
 }

@@ -1,10 +1,8 @@
 package com.kestrelodds.homeward;
 
-import com.google.protobuf.Message;
 import com.kestrelodds.homeward.v1.ClusterServiceGrpc;
 import com.kestrelodds.homeward.v1.GetStatusRequest;
 import com.kestrelodds.homeward.v1.GetStatusResponse;
-import com.kestrelodds.homeward.v1.RecordKind;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -31,8 +29,7 @@ final class Connection {
   private final Loop loop;
   private final Lane lane;
   private final Supplier<ManagedChannel> dial;
-  /** By whether they move funds, which needs a role of its own. */
-  private final Map<Boolean, BetStream> streams = new HashMap<>();
+  private final Map<Carrier<?, ?>, Stream<?, ?>> streams = new HashMap<>();
   private ManagedChannel channel;
   private long answers;
   private boolean closed;
@@ -44,16 +41,17 @@ final class Connection {
     channel = dial.get();
   }
 
-  <Q extends Message, R> void call(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
-    Consumer<Reply<R>> counted = reply -> {
-      answers += reply.status.isOk() ? 1 : 0;
-      done.accept(reply);
-    };
-    if (lane == Lane.STREAMS) {
-      callOnStream(method, request, timeout, counted);
-    } else {
-      callAlone(method, request, timeout, counted);
+  /** Takes null for a request that no stream carries. */
+  @SuppressWarnings("unchecked") // An attempt's request is its method's.
+  void send(Carrier<?, ?> carrier, Attempt attempt) {
+    if (carrier != null) {
+      streamOf(carrier).send(attempt);
+      return;
     }
+    callAlone((MethodDescriptor<Object, ?>) attempt.method(), attempt.request(), Attempt.TIMEOUT, reply -> {
+      answers += reply.status.isOk() ? 1 : 0;
+      attempt.end(reply);
+    });
   }
 
   /** Asks for the node's status. Nothing is heard of it once the connection has been closed. */
@@ -84,17 +82,13 @@ final class Connection {
     channel.shutdownNow();
   }
 
-  @SuppressWarnings("unchecked") // The stream replies with the response of the request's own method.
-  private <Q extends Message, R> void callOnStream(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
-    RecordKind kind = Key.of(method, request).kind();
-    boolean movesFunds =
-        kind == RecordKind.RECORD_KIND_RELEASE || kind == RecordKind.RECORD_KIND_PAYOUT || kind == RecordKind.RECORD_KIND_REVERSAL;
-    BetStream stream = streams.get(movesFunds);
+  private Stream<?, ?> streamOf(Carrier<?, ?> carrier) {
+    Stream<?, ?> stream = streams.get(carrier);
     if (stream == null || stream.hasEnded()) {
-      stream = new BetStream(loop, channel, movesFunds).open();
-      streams.put(movesFunds, stream);
+      stream = new Stream<>(loop, channel, carrier, () -> answers++).open();
+      streams.put(carrier, stream);
     }
-    stream.send(kind, request, timeout, reply -> done.accept((Reply<R>) reply));
+    return stream;
   }
 
   private <Q, R> void callAlone(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {

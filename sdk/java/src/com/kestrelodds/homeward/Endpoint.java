@@ -1,8 +1,6 @@
 package com.kestrelodds.homeward;
 
-import com.google.protobuf.Message;
 import com.kestrelodds.homeward.v1.GetStatusResponse;
-import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,11 +14,17 @@ final class Endpoint {
   private static final int STATUSES_PER_CHECK = 10;
   /** A node that returns is ready at once, but has yet to fetch its log, and a bet would wait there meanwhile. */
   private static final int STATUSES_TO_SETTLE = 2;
+  /** How long new calls keep away from a node that is late while the other region is quick. */
+  private static final long PASSED_OVER = Duration.ofSeconds(1).toNanos();
+  /** Each call counts for one in so many in the mean wait. */
+  private static final int CALLS_IN_MEAN = 16;
   private static final long NEVER = -1;
 
   /** How promising a node is for the next attempt, from best to worst. */
   enum Health {
     READY,
+    /** It answers late, and the other region has been seen to be quick. */
+    LATE,
     /** It has not said that it is ready and hears an owner. */
     UNREADY,
     /** It owes an answer, and has given none for its round trip and the time of a hedge. */
@@ -46,6 +50,9 @@ final class Endpoint {
   private int statuses;
   private int goodStatusesNeeded = 1;
   private long answeredAt = NEVER;
+  /** The mean, of its last few answers. */
+  private long meanWait;
+  private long lateUntil;
   /** When the first request was sent since the node last answered any. */
   private long owedSince = NEVER;
 
@@ -58,30 +65,44 @@ final class Endpoint {
     }
   }
 
-  Health health() {
+  Health health(long now) {
     if (failure != null) {
       return Health.DOWN;
     }
-    if (owedSince != NEVER && loop.now() - owedSince >= silentAfter + roundTrip.nanos) {
+    if (owedSince != NEVER && now - owedSince >= silentAfter + roundTrip.nanos) {
       return Health.SILENT;
     }
-    return goodStatusesNeeded > 0 ? Health.UNREADY : Health.READY;
+    if (goodStatusesNeeded > 0) {
+      return Health.UNREADY;
+    }
+    return now < lateUntil ? Health.LATE : Health.READY;
   }
 
-  /** Whether it is deciding other calls. Statuses do not count, since a node that is cut off still gives those. */
-  boolean isAnsweringCalls() {
-    return answeredAt != NEVER && loop.now() - answeredAt < silentAfter / 2;
+  /**
+   * Whether it is deciding other calls. Statuses do not count, since a node that is cut off still gives those. The answers
+   * from a long line come in bunches, and a gap between two must not have the whole line hedged.
+   */
+  boolean isAnsweringCalls(long now) {
+    return answeredAt != NEVER && now - answeredAt < Math.max(silentAfter / 2, meanWait / 4);
   }
 
-  <Q extends Message, R> void call(Lane lane, MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
+  /** A call that waited here has been answered quickly by the other region. That may have been a straggler, so the mean decides. */
+  void noteBeaten(long now) {
+    if (meanWait > silentAfter + roundTrip.nanos) {
+      lateUntil = now + PASSED_OVER;
+    }
+  }
+
+  /** The attempt must pass on its answer to {@link #noteAnswer}. */
+  void send(Lane lane, Carrier<?, ?> carrier, Attempt attempt) {
     owe();
-    connections.get(lane).call(method, request, timeout, reply -> {
-      if (reply.status.isOk()) {
-        owedSince = NEVER;
-        answeredAt = loop.now();
-      }
-      done.accept(reply);
-    });
+    connections.get(lane).send(carrier, attempt);
+  }
+
+  void noteAnswer(long sentAt, long now) {
+    owedSince = NEVER;
+    answeredAt = now;
+    meanWait += (now - sentAt - meanWait) / CALLS_IN_MEAN;
   }
 
   /** Asks for the node's status until {@link #close}. */
@@ -91,7 +112,7 @@ final class Endpoint {
     boolean needsNoHandshake = streams.open;
     owe();
     streams.check(reply -> {
-      loop.after(Lane.STREAMS, STATUS_EVERY.toNanos(), () -> watch(learn));
+      loop.at(Lane.STREAMS, loop.now() + STATUS_EVERY.toNanos(), () -> watch(learn));
       failure = streams.open ? null : url + ": " + reply.describe();
       goodStatusesNeeded = isGood(reply) ? Math.max(goodStatusesNeeded - 1, 0) : STATUSES_TO_SETTLE;
       settled = goodStatusesNeeded == 0;

@@ -36,10 +36,12 @@ import com.kestrelodds.homeward.v1.WithdrawRequest;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * Talks to one cluster. It is safe for any number of threads, and is meant to live as long as the program.
@@ -49,6 +51,10 @@ import java.util.stream.Stream;
  * by a few threads that all calls share, so give a continuation that blocks an executor of its own.
  */
 public final class Homeward implements AutoCloseable {
+  private static final Pattern READS = Pattern.compile("Check|Get|List|Read");
+  /** By a method's full name. To ask its schema is slow. */
+  private static final Map<String, Boolean> SAFE_TO_REPEAT = new ConcurrentHashMap<>();
+
   private final Session session;
   private final Options options;
 
@@ -247,7 +253,7 @@ public final class Homeward implements AutoCloseable {
 
   public <Q extends Message, R> CompletableFuture<R> readAsync(MethodDescriptor<Q, R> method, Q request) {
     // The schema marks reads and writes alike as safe to repeat, so only a method's name tells them apart.
-    if (Stream.of("Check", "Get", "List", "Read").noneMatch(method.getBareMethodName()::startsWith)) {
+    if (!READS.matcher(method.getBareMethodName()).lookingAt()) {
       String why = method.getFullMethodName() + " records something, and can be in doubt: use write";
       return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
     }
@@ -266,7 +272,8 @@ public final class Homeward implements AutoCloseable {
   }
 
   private <Q extends Message, R> CompletableFuture<R> start(MethodDescriptor<Q, R> method, Q request, Effect effect) {
-    if (method.getType() != MethodDescriptor.MethodType.UNARY || !isSafeToRepeat(method)) {
+    boolean isUnary = method.getType() == MethodDescriptor.MethodType.UNARY;
+    if (!isUnary || !SAFE_TO_REPEAT.computeIfAbsent(method.getFullMethodName(), name -> isSafeToRepeat(method))) {
       String why = method.getFullMethodName() + " is a stream, or is not safe to repeat: call it at one node, with a stock client";
       return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.kestrelodds.homeward.v1.Entry;
+import com.kestrelodds.homeward.v1.PlaceBetRequest;
 import com.kestrelodds.homeward.v1.RecordKind;
 import io.grpc.MethodDescriptor;
 import java.io.Serializable;
@@ -33,12 +34,19 @@ public final class Key implements Serializable {
 
   /** Returns the key of a request or a record. Its parts are empty where the message has none. */
   public static Key of(Message message) {
+    if (message instanceof PlaceBetRequest) { // Reflection would cost a third of what the rest of a bet does.
+      PlaceBetRequest bet = (PlaceBetRequest) message;
+      return new Key(bet.getMarket(), bet.getAccount(), bet.getRequestId());
+    }
     return new Key(text(message, "market"), text(message, "account"), text(message, "request_id"), kindOf(message));
   }
 
   /** The resolves of several kinds share one message, so only the method tells them apart. */
   static Key of(MethodDescriptor<?, ?> method, Message request) {
     Key key = of(request);
+    if (request instanceof PlaceBetRequest) {
+      return key;
+    }
     for (RecordKind kind : Kinds.RESOLVERS.keySet()) {
       if (Kinds.RESOLVERS.get(kind).getFullMethodName().equals(method.getFullMethodName())) {
         return new Key(key.market, key.account, key.requestId, kind);

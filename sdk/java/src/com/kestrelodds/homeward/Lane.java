@@ -7,7 +7,6 @@ import com.kestrelodds.homeward.v1.MarketStatus;
 import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
 import com.kestrelodds.homeward.v1.SetMarketStatusRequest;
 import com.kestrelodds.homeward.v1.SetMarketStatusesRequest;
-import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -32,11 +31,12 @@ enum Lane {
     network = new NioEventLoopGroup(threads, new DefaultThreadFactory("homeward-network", true));
   }
 
-  static Lane of(MethodDescriptor<?, ?> method, Message request) {
-    if (isStop(request)) {
-      return STOPS;
+  /** Takes null for a request that no stream carries. */
+  static Lane of(Carrier<?, ?> carrier, Message request) {
+    if (carrier != null) {
+      return carrier.lane;
     }
-    return BetStream.carries(method, request) ? STREAMS : CALLS;
+    return isStop(request) ? STOPS : CALLS;
   }
 
   /** A stop keeps bets out: it suspends or closes markets, halts them all, or restricts an account. Bets get in until it is decided. */

@@ -1,7 +1,5 @@
 package com.kestrelodds.homeward;
 
-import java.util.Locale;
-
 /** One of the two sites that take bets. */
 public enum Region {
   NORTH,
@@ -16,6 +14,6 @@ public enum Region {
   }
 
   String site() {
-    return name().toLowerCase(Locale.ROOT);
+    return this == NORTH ? "north" : "south";
   }
 }

@@ -17,6 +17,12 @@ final class Reply<R> {
   /** How long the node asked us to stay away. */
   final Duration pushback;
 
+  Reply(R message) {
+    this.message = message;
+    status = Status.OK;
+    pushback = Duration.ZERO;
+  }
+
   Reply(R message, Status status, Duration pushback) {
     this.message = message;
     this.status = status;

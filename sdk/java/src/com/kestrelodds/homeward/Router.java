@@ -3,15 +3,13 @@ package com.kestrelodds.homeward;
 import com.kestrelodds.homeward.v1.GetStatusResponse;
 import com.kestrelodds.homeward.v1.Node;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -46,21 +44,31 @@ final class Router {
     endpoints.values().forEach(this::watch);
   }
 
-  /** An address whose site is unknown serves both regions. */
   List<Endpoint> at(String site) {
-    String unknown = site.equals(WITNESS) ? WITNESS : "";
-    return endpoints.values().stream().filter(e -> e.site.equals(site) || e.site.equals(unknown)).collect(Collectors.toList());
+    return endpoints.values().stream().filter(e -> serves(e, site)).collect(Collectors.toList());
   }
 
-  /** Returns any one of a region's healthiest nodes. */
-  Optional<Endpoint> pick(Region region) {
-    List<Endpoint> nodes = at(region.site());
-    Collections.shuffle(nodes);
-    return nodes.stream().min(Comparator.comparing(Endpoint::health));
+  /** Returns any one of a region's healthiest nodes, or null if it has none. */
+  Endpoint pick(Region region, long now) {
+    Endpoint picked = null;
+    double best = Double.MAX_VALUE;
+    for (Endpoint endpoint : endpoints.values()) {
+      double rank = serves(endpoint, region.site()) ? endpoint.health(now).ordinal() + ThreadLocalRandom.current().nextDouble() : best;
+      if (rank < best) {
+        picked = endpoint;
+        best = rank;
+      }
+    }
+    return picked;
   }
 
   void close() {
     endpoints.values().forEach(Endpoint::close);
+  }
+
+  /** An address whose site is unknown serves both regions. */
+  private static boolean serves(Endpoint endpoint, String site) {
+    return endpoint.site.equals(site) || endpoint.site.isEmpty() && !site.equals(WITNESS);
   }
 
   private Endpoint open(Address url) {
@@ -84,13 +92,13 @@ final class Router {
     });
     forgetFormerNodes(listed.keySet());
     distance = new Distance(endpoints.values().stream()
-        .filter(e -> !e.site.equals(WITNESS) && e.health() != Endpoint.Health.DOWN).mapToLong(e -> e.roundTrip.nanos));
+        .filter(e -> !e.site.equals(WITNESS) && e.health(loop.now()) != Endpoint.Health.DOWN).mapToLong(e -> e.roundTrip.nanos));
   }
 
   /** Their addresses may soon be other machines'. One that was never listed may be a proxy's or a tunnel's, and is kept. */
   private void forgetFormerNodes(Set<Address> listed) {
     for (Endpoint endpoint : endpoints.values()) {
-      if (endpoint.wasListed && !listed.contains(endpoint.url) && endpoint.health() == Endpoint.Health.DOWN) {
+      if (endpoint.wasListed && !listed.contains(endpoint.url) && endpoint.health(loop.now()) == Endpoint.Health.DOWN) {
         endpoints.remove(endpoint.url).close();
       }
     }

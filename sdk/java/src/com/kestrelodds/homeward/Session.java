@@ -1,10 +1,13 @@
 package com.kestrelodds.homeward;
 
 import com.kestrelodds.homeward.HomewardException.Failure;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a client shares with its views: the connections, and the calls and readers that closing it must end. */
 final class Session {
@@ -19,7 +22,10 @@ final class Session {
   final Router router;
 
   private final int maxInFlight;
+  private final AtomicInteger inFlight = new AtomicInteger();
+  /** These two belong to the loop. */
   private final Set<Call<?, ?>> calls = new HashSet<>();
+  private final Map<Lane, Results> results = new EnumMap<>(Lane.class);
   private final Set<FeedReader> readers = new HashSet<>();
   private boolean closed;
 
@@ -27,24 +33,33 @@ final class Session {
     maxInFlight = options.maxInFlight;
     dialer = new Dialer(cluster);
     router = new Router(loop, dialer, cluster, options.hedgeAfter);
+    for (Lane lane : Lane.values()) {
+      results.put(lane, new Results(loop, lane));
+    }
     loop.run(router::start);
+    loop.start();
   }
 
   synchronized <R> CompletableFuture<R> start(Call<?, R> call) {
     if (closed) {
       return CompletableFuture.failedFuture(new HomewardException(Failure.CLOSED, CLOSED));
     }
-    if (calls.size() - maxInFlight >= (call.lane == Lane.STOPS ? STOPS_BEYOND_BUSY : 0)) {
+    if (inFlight.get() - maxInFlight >= (call.lane == Lane.STOPS ? STOPS_BEYOND_BUSY : 0)) {
       return CompletableFuture.failedFuture(new HomewardException(Failure.BUSY, "too many calls in flight: wait for some to finish"));
     }
-    calls.add(call);
-    CompletableFuture<R> delivered = new CompletableFuture<>();
-    call.result.whenComplete((response, error) -> {
-      forget(call);
-      call.lane.callbacks.execute(error == null ? () -> delivered.complete(response) : () -> delivered.completeExceptionally(error));
+    inFlight.incrementAndGet();
+    loop.run(call.lane, () -> {
+      calls.add(call);
+      call.start();
     });
-    loop.run(call.lane, call::start);
-    return delivered;
+    return call.result;
+  }
+
+  /** Only the loop calls this, and once for each call. The completion runs on another thread. */
+  void finish(Call<?, ?> call, Runnable completion) {
+    calls.remove(call);
+    inFlight.decrementAndGet();
+    results.get(call.lane).add(completion);
   }
 
   synchronized FeedReader start(FeedReader reader) throws HomewardException {
@@ -59,16 +74,12 @@ final class Session {
     readers.remove(reader);
   }
 
-  private synchronized void forget(Call<?, ?> call) {
-    calls.remove(call);
-  }
-
   synchronized void close() {
     closed = true;
     List.copyOf(readers).forEach(FeedReader::close);
-    List<Call<?, ?>> open = List.copyOf(calls);
-    loop.run(() -> {
-      open.forEach(call -> call.giveUp(Failure.CLOSED, CLOSED));
+    loop.run(() -> { // Every call has been started by then, since its task was given before this one.
+      List.copyOf(calls).forEach(call -> call.giveUp(Failure.CLOSED, CLOSED));
+      results.values().forEach(Results::close);
       router.close();
       loop.stop();
     });

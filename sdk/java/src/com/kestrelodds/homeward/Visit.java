@@ -59,7 +59,7 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
       full = false;
       call.request(1);
     }
-    return new Reply<>(page, Status.OK, new Metadata());
+    return new Reply<>(page);
   }
 
   static int sizeOf(ReadFeedResponseOrBuilder page) {
