@@ -100,3 +100,26 @@ func (c *Client) refillBudgets(ctx context.Context) {
 		}
 	}
 }
+
+const betsPerHedge, maxHedges = 32, 100
+
+// hedgeBudget keeps the hedges that look futile to one bet in betsPerHedge, however long a bet has waited. Their shard has
+// a line, and a second copy of each bet would double it. Those few show whether the other region is quicker after all.
+type hedgeBudget struct {
+	owed atomic.Int64 // In bets. It is zero in health, so that senders only read it.
+}
+
+func (b *hedgeBudget) earn() {
+	if b.owed.Load() > 0 {
+		b.owed.Add(-1)
+	}
+}
+
+// spend may overshoot the bound by a little when it races with itself.
+func (b *hedgeBudget) spend() bool {
+	if b.owed.Load() >= maxHedges*betsPerHedge {
+		return false
+	}
+	b.owed.Add(betsPerHedge)
+	return true
+}

@@ -1,12 +1,20 @@
 package client
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
 // pace remembers how quickly one shard has lately answered bets, by way of one region. It tells whether a hedge could help.
 type pace struct {
+	// beatenUntil is the instant until which new bets keep away, since it is late and a hedge has found the other region quick.
+	beatenUntil atomic.Int64
+
 	mu sync.Mutex
 
 	lateAt  instant // When the region last answered a bet that had used most of HedgeAfter. Zero is never.
+	lateBy  instant // How long that bet had waited.
 	quickAt instant // When a bet last ended that needed no hedge. Zero is never.
 	// Bets that did need one have been in flight all the way from slowSince to slowAt.
 	slowSince, slowAt instant
@@ -57,10 +65,11 @@ func (p *pace) quick(now, lately instant) bool {
 }
 
 // answeringLate is false of a region that does not answer at all, which is when a hedge is of most use.
+// The answers from a long line come in bunches, and a gap between two must not have the whole line hedged.
 func (p *pace) answeringLate(now, hedgeAfter instant) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.lateAt != 0 && now-p.lateAt < hedgeAfter*2/3
+	return p.lateAt != 0 && now-p.lateAt < max(hedgeAfter*2/3, p.lateBy/4)
 }
 
 // trip is a bet's first attempt, as its shard's paces see it. The zero trip is none.
@@ -77,8 +86,12 @@ func (t *trip) futile(now, hedgeAfter instant) bool {
 	return t.pace != nil && t.pace.answeringLate(now, hedgeAfter) && !t.across.quick(now, futileHedgeDelay*hedgeAfter)
 }
 
-// end takes the bet's result. Only an answer from the trip's own region shows that one to be quick, or late.
-func (t *trip) end(r *Result, clock *timers, hedgeAfter instant) {
+// beatenFor is how long new bets keep away from a region that is late while the other is quick.
+const beatenFor = instant(time.Second)
+
+// end takes the bet's result, and when its last attempt was sent.
+// Only an answer from the trip's own region shows that one to be quick, or late.
+func (t *trip) end(r *Result, clock *timers, lastSent, hedgeAfter instant) {
 	if t.pace == nil {
 		return
 	}
@@ -94,6 +107,10 @@ func (t *trip) end(r *Result, clock *timers, hedgeAfter instant) {
 		p.recent.quick++
 	}
 	if answered && waited > hedgeAfter*2/3 {
-		p.lateAt = now
+		p.lateAt, p.lateBy = now, waited
+	}
+	beaten := r.Region == t.leg.other().String() && now-lastSent < hedgeAfter
+	if isLate := p.lateBy > hedgeAfter && now-p.lateAt < hedgeAfter && !p.recent.onlyStragglers(); beaten && isLate {
+		p.beatenUntil.Store(int64(now + beatenFor))
 	}
 }

@@ -13,6 +13,9 @@ type shard struct {
 	number int
 }
 
+// index numbers a cluster's shards from zero, North's first.
+func (s shard) index(shardsPerHome int) int { return int(s.home)*shardsPerHome + s.number }
+
 // shardOf repeats the cluster's own hash, which is part of its stored format and
 // cannot change. A wrong result would cost only a hop: any node takes any request.
 func shardOf(market string, shardsPerHome int) shard {

@@ -29,6 +29,8 @@ var scenarios = []struct {
 	{"Backlog", backlog},
 	{"SplitBooks", splitBooks},
 	{"Hedge", hedge},
+	{"LongLine", longLine},
+	{"LateRegion", lateRegion},
 	{"Pushback", pushback},
 	{"DeniedRetry", deniedRetry},
 	{"MidUpgrade", midUpgrade},
@@ -71,6 +73,7 @@ func buildTypeScript(t *testing.T) sdk {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience/2) // One of them fails by hanging, and grows meanwhile.
 	defer cancel()
 	harness.Run(t, exec.CommandContext(ctx, node, filepath.Join(dir, "test/dist/goaway.js")))
+	harness.Run(t, exec.Command(node, filepath.Join(dir, "test/dist/wire.js")))
 	return sdk{node, filepath.Join(dir, "test/dist/driver.js")}
 }
 
