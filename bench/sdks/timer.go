@@ -53,12 +53,12 @@ func runTimer(args []string) error {
 	fmt.Println("{}")
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		r := &run{way: w}
-		var warmMs, measuredMs time.Duration
+		var warmMs, measuredMs int64
 		if _, err := fmt.Sscan(lines.Text(), &r.call, &r.rate, &r.open, &warmMs, &measuredMs); err != nil {
 			return err
 		}
 		r.began = time.Now()
-		r.from, r.until = warmMs*time.Millisecond, (warmMs+measuredMs)*time.Millisecond
+		r.from, r.until = time.Duration(warmMs)*time.Millisecond, time.Duration(warmMs+measuredMs)*time.Millisecond
 		if err := errors.Join(r.play(), json.NewEncoder(os.Stdout).Encode(r.tally)); err != nil {
 			return err
 		}
