@@ -48,6 +48,12 @@ func Over(label Label, data []byte, starts []uint32) *Slab {
 	return &Slab{Label: label, data: slices.Clip(data), starts: slices.Clip(starts)}
 }
 
+// NewSlab returns an empty slab with room for about so many funded bets.
+func NewSlab(label Label, calls int) *Slab {
+	const bytesEach = 112
+	return &Slab{Label: label, data: make([]byte, 0, calls*bytesEach), starts: make([]uint32, 0, calls), stubs: make([]stub, 0, calls)}
+}
+
 // Len returns the number of calls.
 func (s *Slab) Len() int { return len(s.starts) }
 

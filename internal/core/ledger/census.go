@@ -44,8 +44,8 @@ func (f *Funds) TryBooks() *Books {
 	b.Accounts, b.OpenTransfers, b.Reconciling, b.OnHold = f.accounts.count, f.CountTransfers(), f.reconciling, f.onHold
 	b.Deposited, b.Withdrawn, b.Undone = uint64(f.deposited)+f.withdrawn, f.withdrawn, maps.Clone(f.undone)
 	b.Flows = map[topology.ShardID]schema.Flows{}
-	for shard, with := range f.flows {
-		b.Flows[shard] = *with
+	for i, shard := range f.flows.shards {
+		b.Flows[shard] = f.flows.items[i]
 	}
 	return &b
 }

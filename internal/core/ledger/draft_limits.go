@@ -29,16 +29,6 @@ type Guard struct{ draft *Draft }
 // GuardOf is good for as long as its draft is.
 func GuardOf(d *Draft) Guard { return Guard{d} }
 
-// accountAndLimits is Draft.account, with limits that the caller must not change.
-func (g Guard) accountAndLimits(id string) (account, limits) {
-	if a := g.draft.accounts[id]; a != nil {
-		return a.account, a.limits
-	}
-	as := &g.draft.ledger.Funds.accounts
-	a := as.get(id)
-	return a, as.limits.of(&a)
-}
-
 // enter makes rec the newest entry of the draft's copy of an account.
 func (a *draftedAccount) enter(rec *stored) {
 	before := a.account
@@ -95,10 +85,10 @@ func (g Guard) isExcluded(id string, a *account) bool {
 func (g Guard) TurnsOnClock(req *schema.Request) bool {
 	switch req.Op {
 	case schema.Deposit, schema.Debit:
-		_, ls := g.accountAndLimits(req.Account)
+		_, ls := g.draft.accountAndLimits(req.Account)
 		return ls.bound(req.Op) && !req.Resent
 	case schema.SetAccountLimit:
-		_, ls := g.accountAndLimits(req.Account)
+		_, ls := g.draft.accountAndLimits(req.Account)
 		return ls.raisedBy(req)
 	case schema.SetAccountStatus:
 		return req.Status == schema.Open && slices.ContainsFunc(g.draft.stopsOf(req.Account).List(), func(s schema.Stop) bool { return s.Until != 0 })
@@ -120,13 +110,13 @@ func (g Guard) NeedsCheckedClock(req *schema.Request, now schema.Micros) bool {
 	if req.Op != schema.Debit {
 		return g.TurnsOnClock(req)
 	}
-	a, ls := g.accountAndLimits(req.Account)
+	a, ls := g.draft.accountAndLimits(req.Account)
 	return ls.bound(schema.Debit) && (isLateInItsDay(max(now, a.time)) || !ls.leaveRoom(req.Sum()))
 }
 
 // LimitsBets reports whether any limit counts an account's debits.
 func (g Guard) LimitsBets(account string) bool {
-	_, ls := g.accountAndLimits(account)
+	_, ls := g.draft.accountAndLimits(account)
 	return ls.bound(schema.Debit)
 }
 

@@ -1,10 +1,6 @@
 package ledger
 
 import (
-	"maps"
-	"slices"
-
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -13,21 +9,12 @@ import (
 //
 //	flows = count (shard flow flow flow flow)*
 //	flow  = count sum hash
-type flows map[topology.ShardID]*schema.Flows
-
-func (fs flows) with(shard topology.ShardID) *schema.Flows {
-	f := fs[shard]
-	if f == nil {
-		f = new(schema.Flows)
-		fs[shard] = f
-	}
-	return f
-}
+type flows = byShard[schema.Flows]
 
 func appendFlows(b []byte, fs flows) []byte {
-	b = wire.Uint(b, len(fs))
-	for _, shard := range slices.Sorted(maps.Keys(fs)) {
-		b = fs[shard].Append(wire.Uint(b, shard))
+	b = wire.Uint(b, len(fs.shards))
+	for i, shard := range fs.shards {
+		b = fs.items[i].Append(wire.Uint(b, shard))
 	}
 	return b
 }

@@ -32,7 +32,7 @@ func (f *Funds) OpenedSerial() uint64 { return f.openedSerial }
 
 // HasClosedDebitsFor reports whether any debit has ever been closed by a record of a shard's.
 func (f *Funds) HasClosedDebitsFor(shard topology.ShardID) bool {
-	return f.transfers.closedUpTo[shard] != schema.Stamp{}
+	return f.transfers.closedUpTo.of(shard) != schema.Stamp{}
 }
 
 // BeganSinceOpening reports whether a market is known to have no record from before that entry.

@@ -20,6 +20,10 @@ import (
 //	North:  the debit is sealed ─╮                            ╭─▶ the bet is released, and answered
 //	South:                       ╰─▶ released, and the bet is sealed
 
+// crowdedAt so many open debits, a replica sends no bet ahead. That is about 50,000 bets a second. A bet that goes ahead costs its owner
+// twice the work, and only takes one round trip where others take two. A hot market's owner is better spent on keeping up.
+const crowdedAt = 2048
+
 // staysHere reports whether a request that moves funds is a bet whose account is in this shard.
 func (sv *Service) staysHere(req *schema.Request) bool {
 	return req.Op == schema.Place && sv.shardOf(req.Account) == sv.cfg.Shard

@@ -72,7 +72,7 @@ func (p *payments) consult(c *calls, q *queued) {
 	default:
 		debit := req.DebitRequest(c.host.stamp())
 		p.ask(c, q, &debit)
-		if !q.forwarded() && c.host.worthSendingAhead(req.Account, c.wantsReadings(q.ref.Slab)) {
+		if !q.forwarded() && p.asking.open() <= crowdedAt && c.host.worthSendingAhead(req.Account, c.wantsReadings(q.ref.Slab)) {
 			p.ahead = append(p.ahead, q.ref)
 		}
 	}

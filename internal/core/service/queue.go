@@ -165,6 +165,9 @@ func (c *calls) enqueue(r run) {
 	queue.trim(own, r.left(), mostHeld(r.slab.Vital), c.turnAwayAll)
 }
 
+// usualRun is about how many debits one entry answers for one shard's bets.
+const usualRun = 8
+
 // submitOne queues a call that is in no slab, or has changed since it was. Those that come together share a new one.
 func (c *calls) submitOne(q *queued) {
 	sent, from, arrived := &q.Call, q.from, cmp.Or(q.arrival, arrival{at: c.host.awake()})
@@ -176,7 +179,7 @@ func (c *calls) submitOne(q *queued) {
 		return
 	}
 	if own.count == 0 || !own.newest().item.takes(label, from, arrived, c.now) {
-		queue.push(own, c.now, 0, run{slab: &call.Slab{Label: label}, own: true, since: c.now, from: from, arrival: arrived})
+		queue.push(own, c.now, 0, run{slab: call.NewSlab(label, usualRun), own: true, since: c.now, from: from, arrival: arrived})
 	}
 	own.newest().item.add(sent, arrived)
 	queue.resize(own, own.newest(), 1)

@@ -213,7 +213,7 @@ func TestACreditThatALossReversedCanBeMadeAgain(t *testing.T) {
 	r := newFundsRig(t)
 	credit := func(id string, epoch topology.Epoch, serial uint64) schema.Request {
 		paid := schema.Record{Key: onSouth(payout(ana, id, 5)).Key, Position: 1, Outcome: schema.Accepted, Amount: 5, Epoch: epoch}
-		return ledger.NewTransfer(&paid, ledger.Pack(&paid), serial, 1).CreditRequest(southShard)
+		return new(ledger.NewTransfer(&paid, ledger.Pack(&paid), serial, 1)).CreditRequest(southShard)
 	}
 	r.call(credit("p", 1, 1))
 	books, first := r.service.ledger, credit("p", 1, 1)

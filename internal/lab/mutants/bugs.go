@@ -894,7 +894,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Seek no old credit in volumes", "core/ledger/statements.go",
-		"return h.creditedUpTo[e.follows.Shard].Serial > e.follows.Serial",
+		"return h.creditedUpTo.of(e.follows.Shard).Serial > e.follows.Serial",
 		"return false",
 	},
 }

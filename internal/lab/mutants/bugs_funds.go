@@ -146,11 +146,11 @@ var fundsBugs = []bug{
 	{
 		"Funds: keep the last forgotten stamp, and not the newest", "core/ledger/transfers.go",
 		"ts.forgottenUpTo.raise(oldest.by)",
-		"ts.forgottenUpTo[oldest.by.Shard] = oldest.by",
+		"*ts.forgottenUpTo.with(oldest.by.Shard) = oldest.by",
 	},
 	{
 		"Funds: forget the forgotten stamps in a restart", "core/ledger/checkpoint_funds.go",
-		"maps.Clone(ts.closedUpTo)",
+		"stamps{ts.closedUpTo.clone()}",
 		"maps.Clone(stamps{})",
 	},
 	{
@@ -219,8 +219,8 @@ var fundsBugs = []bug{
 	// Credits.
 	{
 		"Funds: take the newest credit for a new one", "core/ledger/statements.go",
-		"ts.creditedUpTo[stamp.Shard].Before(stamp)",
-		"!stamp.Before(ts.creditedUpTo[stamp.Shard])",
+		"ts.creditedUpTo.of(stamp.Shard).Before(stamp)",
+		"!stamp.Before(ts.creditedUpTo.of(stamp.Shard))",
 	},
 	{
 		"Funds: send a credit with its sender's newest stamp", "core/service/sweeper.go",
