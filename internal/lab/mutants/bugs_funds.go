@@ -151,7 +151,7 @@ var fundsBugs = []bug{
 	{
 		"Funds: forget the forgotten stamps in a restart", "core/ledger/checkpoint_funds.go",
 		"stamps{ts.closedUpTo.clone()}",
-		"maps.Clone(stamps{})",
+		"stamps{}",
 	},
 	{
 		"Funds: forget the credited stamps in a restart", "core/ledger/checkpoint_funds.go",
