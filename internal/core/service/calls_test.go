@@ -572,13 +572,14 @@ func TestAForwardIsDatedOnlyForADeadlineAndOnceEveryNodeCanReadThat(t *testing.T
 }
 
 func TestASecondCoversOnlyItsSendersForwardsUpToItsOwn(t *testing.T) {
-	var s seconded
-	s.take(north, &message.Second{Of: south, Serial: 1})
+	var bets timedBets
+	bets.laneFor(south).seconded.take(north, 1)
+	bets.laneFor(topology.NodeID(south+1)).seconded.take(north, 9) // Another replica's forwards change nothing.
 	for a, want := range map[arrival]bool{
 		{seenBy: south, serial: 1}: true, {seenBy: south, serial: 1<<64 - 1}: true,
 		{seenBy: south, serial: 2}: false, {seenBy: south, serial: 1 << 40}: false, {seenBy: north, serial: 1}: false, {serial: 1}: false,
 	} {
-		if s.covers(a) != want {
+		if bets.laneFor(a.seenBy).seconded.covers(a.serial) != want {
 			t.Errorf("that it covers %+v is %v", a, !want)
 		}
 	}

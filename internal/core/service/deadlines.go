@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
@@ -60,22 +61,21 @@ type arrival struct {
 // isNoLater compares two of a replica's serials. Another boot's are far from either.
 func isNoLater(serial, than uint64) bool { return than-serial < 1<<20 }
 
-// seconded is the newest Second that agreed with the owner's clock. It was read after every call in its forward, or an earlier one, had reached the cluster.
+// seconded is the newest Second of one replica's forwards that agreed with the owner's clock. It was
+// read after every call in its forward, or an earlier one, had reached the cluster.
 type seconded struct {
-	of, by  topology.NodeID
+	by      topology.NodeID
 	serial  uint64
-	checked arrival // As a timedLane's, for the calls that it covers.
+	checked lease.Instant // As a timedLane's, for the calls that it covers.
 }
 
-func (s *seconded) covers(a arrival) bool {
-	return a.seenBy != 0 && a.seenBy == s.of && isNoLater(a.serial, s.serial)
-}
+func (s *seconded) covers(serial uint64) bool { return s.by != 0 && isNoLater(serial, s.serial) }
 
-func (s *seconded) take(from topology.NodeID, m *message.Second) {
-	if s.of != m.Of || s.by != from {
-		*s = seconded{of: m.Of, by: from}
+func (s *seconded) take(from topology.NodeID, serial uint64) {
+	if s.by != from {
+		*s = seconded{by: from}
 	}
-	s.serial = m.Serial
+	s.serial = serial
 }
 
 func (sv *Service) onSecondWanted(from topology.NodeID, m *message.SecondWanted) {
@@ -86,7 +86,7 @@ func (sv *Service) onSecondWanted(from topology.NodeID, m *message.SecondWanted)
 
 func (sv *Service) onSecond(from topology.NodeID, m *message.Second) {
 	if sv.replica.ClockAgrees(from, m.Wall) {
-		sv.calls.timedBets.seconded.take(from, m)
+		sv.calls.timedBets.laneFor(m.Of).seconded.take(from, m.Serial)
 	}
 }
 
@@ -99,18 +99,20 @@ type ClocksWanted struct {
 
 // timedBets holds the bets that wait at the owner for such readings.
 type timedBets struct {
-	unseen, seen timedLane // By whether their arrivals have a seenBy. Those that do have the shorter wait.
-	count        int
-	wanted       ClocksWanted
-	seconded     seconded
+	// There is a lane for each seenBy. Their waits differ by a round trip, so none may stand behind another.
+	lanes  []*timedLane
+	count  int
+	wanted ClocksWanted
 }
 
 type timedLane struct {
+	seenBy topology.NodeID
 	// runs are in the order of their arrivals. A bet that has been debited came a round trip ago, and lacks only the last
 	// of its readings. Behind one that has just come, it would wait a round trip more.
 	runs fifo.Queue[run]
 	// checked is the latest arrival that a majority's readings are known to follow. That stays true, whatever the clocks do next.
-	checked arrival
+	checked  lease.Instant
+	seconded seconded
 }
 
 // placeFor returns how many runs came no later than a moment.
@@ -127,23 +129,32 @@ func (l *timedLane) insert(r run) {
 	*l.runs.At(place) = r
 }
 
-func (t *timedBets) laneFor(a arrival) *timedLane {
-	if a.seenBy != 0 {
-		return &t.seen
+func (t *timedBets) laneFor(seenBy topology.NodeID) *timedLane {
+	for _, lane := range t.lanes {
+		if lane.seenBy == seenBy {
+			return lane
+		}
 	}
-	return &t.unseen
+	t.lanes = append(t.lanes, &timedLane{seenBy: seenBy})
+	return t.lanes[len(t.lanes)-1]
 }
 
 // checked reports whether a majority has agreed with the replica's clock since an arrival.
 func (t *timedBets) checked(c *calls, a arrival) bool {
-	latest, seenBy := &t.laneFor(a).checked, [2]topology.NodeID{a.seenBy}
-	if t.seconded.covers(a) {
-		latest, seenBy[1] = &t.seconded.checked, t.seconded.by
+	lane := t.laneFor(a.seenBy)
+	latest, seenBy := &lane.checked, [2]topology.NodeID{a.seenBy}
+	if a.seenBy != 0 && lane.seconded.covers(a.serial) {
+		latest, seenBy[1] = &lane.seconded.checked, lane.seconded.by
 	}
-	if latest.seenBy != a.seenBy || latest.at < a.at {
-		*latest = arrival{at: c.replica.ClockCheckedAfter(seenBy), seenBy: a.seenBy}
+	if *latest < a.at {
+		*latest = c.replica.ClockCheckedAfter(seenBy)
 	}
-	return a.at != 0 && a.at <= latest.at
+	return a.at != 0 && a.at <= *latest
+}
+
+// anySeen reports whether a bet waits that came with a reading.
+func (t *timedBets) anySeen() bool {
+	return slices.ContainsFunc(t.lanes, func(lane *timedLane) bool { return lane.seenBy != 0 && lane.runs.Len() > 0 })
 }
 
 // want has the node ask for the readings that an arrival needs.
@@ -174,14 +185,14 @@ func (t *timedBets) add(c *calls, r run) {
 		return
 	}
 	t.want(r.arrival)
-	t.laneFor(r.arrival).insert(r)
+	t.laneFor(r.arrival.seenBy).insert(r)
 	t.count += r.left()
 }
 
 // addOne takes a bet whose call is waiting already. Those of one token that come together share a new slab.
 func (t *timedBets) addOne(c *calls, q *queued, from topology.NodeID) {
 	sent, arrived := &call.Call{Request: q.Request}, cmp.Or(q.arrival, arrival{at: c.host.awake()})
-	lane := t.laneFor(arrived)
+	lane := t.laneFor(arrived.seenBy)
 	if place := lane.placeFor(arrived.at); place > 0 && t.count < maxHeld {
 		if last := lane.runs.At(place - 1); last.takes(LabelOf(sent), from, arrived, c.now) {
 			last.add(sent, arrived)
@@ -194,7 +205,7 @@ func (t *timedBets) addOne(c *calls, q *queued, from topology.NodeID) {
 }
 
 func (t *timedBets) giveUp(refuse func(*queued)) {
-	for _, lane := range [...]*timedLane{&t.seen, &t.unseen} {
+	for _, lane := range t.lanes {
 		for ; lane.runs.Len() > 0; lane.runs.Pop() {
 			lane.runs.At(0).each(refuse)
 		}
@@ -209,7 +220,7 @@ func (t *timedBets) release(c *calls) {
 		return
 	}
 	mayCheck := c.host.mayCheckClock()
-	for _, lane := range [...]*timedLane{&t.seen, &t.unseen} {
+	for _, lane := range t.lanes {
 		for ; lane.runs.Len() > 0; lane.runs.Pop() {
 			first := lane.runs.At(0)
 			expired := c.now.Since(first.since) > MaxWait

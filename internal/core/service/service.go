@@ -194,7 +194,7 @@ func (sv *Service) onForward(from topology.NodeID, m *message.Forward) {
 		return
 	}
 	var seen arrival
-	if m.SentAt != 0 && sv.replica.ClockAgrees(from, m.SentAt) {
+	if across := from.Site() != sv.cfg.Self.Site(); across && m.SentAt != 0 && sv.replica.ClockAgrees(from, m.SentAt) {
 		seen = arrival{seenBy: from, serial: m.Serial}
 	}
 	for _, slab := range m.Slabs {

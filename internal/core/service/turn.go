@@ -137,5 +137,5 @@ func (p Pending) ClocksWanted() ClocksWanted { return p.sv.calls.timedBets.wante
 // AwaitsClocks reports whether any bet waits for such readings, and whether one that came with a reading does.
 func (p Pending) AwaitsClocks() (some, forwarded bool) {
 	waiting := &p.sv.calls.timedBets
-	return waiting.count > 0, waiting.seen.runs.Len() > 0
+	return waiting.count > 0, waiting.anySeen()
 }

@@ -169,13 +169,13 @@ var plainBugs = []bug{
 	},
 	{
 		"Judge a deadline by readings from before the bet", "core/service/deadlines.go",
-		"a.at != 0 && a.at <= latest.at",
-		"latest.at >= 0",
+		"a.at != 0 && a.at <= *latest",
+		"*latest >= 0",
 	},
 	{
 		"Take a forward's reading of the clock for a majority's", "core/service/deadlines.go",
-		"a.at != 0 && a.at <= latest.at",
-		"a.seenBy != 0 || a.at != 0 && a.at <= latest.at",
+		"a.at != 0 && a.at <= *latest",
+		"a.seenBy != 0 || a.at != 0 && a.at <= *latest",
 	},
 	{
 		"Count a forward's reading of the clock, whatever it is", "core/service/service.go",

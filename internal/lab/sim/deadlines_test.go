@@ -73,7 +73,8 @@ func TestAnswersFromBeforeAFreezeVouchForNoLaterBet(t *testing.T) {
 }
 
 // medianWait sends a bet every 2 ms for a while. Its name says whether it has a deadline: see storyRequest.
-func (s *story) medianWait(name, account, at string) time.Duration {
+// As many enter at each node that is beside it, and are not timed.
+func (s *story) medianWait(name, account, at string, beside ...string) time.Duration {
 	const bets = 60
 	var waits []time.Duration
 	for i := range bets {
@@ -84,6 +85,11 @@ func (s *story) medianWait(name, account, at string) time.Duration {
 				s.Errorf("the bet %s is %s", bet.RequestID, outcome(a))
 			}
 		})
+		for _, other := range beside {
+			bet := storyRequest("bet", fmt.Sprint(name, "-", other, "-beside-", at, "-", i))
+			bet.Account = account
+			s.c.client.call(s.nodes(other)[0], bet, func(*call.Answer) {})
+		}
 		s.c.runFor(2 * ms)
 	}
 	s.wait(func() bool { return len(waits) == bets })
@@ -112,6 +118,17 @@ func TestADeadlineCostsARoundTripOnlyIfTheBetWaitsForNothingElse(t *testing.T) {
 				t.Errorf("%s: a bet of %s at %s waits %v, and with a deadline %v", layout, c.account, c.at, plain, timed)
 			}
 		}
+	}
+}
+
+// Stock clients call any node, so every replica forwards.
+func TestAForwardedDeadlineCostsNothingBesideOtherReplicasForwards(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+3 busy\nrun 2s")
+	plain, timed := s.medianWait("plain", "ana", "south-1", "south-2", "north-2"), s.medianWait("timely", "ana", "south-1", "south-2", "north-2")
+	if timed > plain+3*node.ShortBeat {
+		t.Errorf("a bet waits %v, and with a deadline %v", plain, timed)
 	}
 }
 
