@@ -23,5 +23,6 @@ We wanted bytes that a client generated from the schema sends by itself, and tha
 
 ## What it costs later
 
-A new field that is only a hint, as `wantsCredits` was, is refused by an older node too, and on a stream it fails the whole message. So an SDK may send one only once its protocol is in force.
+At first we refused every unknown field. A client that padded a stream's message broke, and so would any later hint like `wantsCredits`. So the binary format still skips what lies beside a stream's `items`, and nothing there may change what an item means.
+An item with an unknown field fails its whole stream, so an SDK should send a new one only once its protocol is in force.
 Delete the SDKs' checks when protocol 13 leaves live clusters.

@@ -116,9 +116,7 @@ func TestAHostileClientHoldsLittleAndKeepsNobodyOut(t *testing.T) {
 	)
 	hugeName := marshal(t, &pb.ReadMarketsRequest{Items: []*pb.ReadItem{{Market: strings.Repeat("A", megabyte)}}})
 	zippedName := slices.Concat([]byte{1}, envelope([]byte(gzipped(string(hugeName))))[1:])
-	// It is valid, since a field's last value replaces the others.
-	renamed := slices.Concat(marshal(t, &pb.ReadItem{Market: strings.Repeat("A", megabyte)}), marshal(t, &pb.ReadItem{Market: "north.final"}))
-	padding := envelope(protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), renamed))
+	padding := envelope(protowire.AppendBytes(protowire.AppendTag(nil, 15, protowire.BytesType), make([]byte, megabyte)))
 	emptyItems := envelope(bytes.Repeat([]byte{0x0a, 0}, convert.MaxBatch))
 	pages := envelope(marshal(t, &pb.ReadMarketsRequest{Items: longReads(100)}))
 	hugeField := gzipped(`{"` + strings.Repeat("A", megabyte) + `":1}`)

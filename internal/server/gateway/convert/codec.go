@@ -21,7 +21,7 @@ var (
 )
 
 // BinaryCodec is protobuf's wire format. It does not check that strings are UTF-8, but no valid request holds anything but ASCII.
-// Like [JSONCodec], it refuses an unknown field: a node that ignored a newer client's would answer another request than was sent.
+// Like [JSONCodec], it refuses a request's unknown field: a node that ignored a newer client's would answer another request than was sent.
 type BinaryCodec struct{ apicodec.Binary }
 
 // Unmarshal implements connect.Codec.
@@ -45,6 +45,8 @@ type shape struct {
 	name    protoreflect.Name
 	numbers []protowire.Number
 	shapes  []*shape // Nil for a field that is no message.
+	// batch is set for a stream's message. Its requests are its items, and whatever it has beside those is a hint that may be ignored.
+	batch bool
 }
 
 var shapes sync.Map // By descriptor.
@@ -63,7 +65,7 @@ func newShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.Full
 		return s
 	}
 	fields := schema.Fields()
-	s := &shape{name: schema.Name(), shapes: make([]*shape, fields.Len())}
+	s := &shape{name: schema.Name(), shapes: make([]*shape, fields.Len()), batch: fields.ByName("items") != nil}
 	begun[schema.FullName()] = s
 	for i := range fields.Len() {
 		field := fields.Get(i)
@@ -93,13 +95,12 @@ func checkShape(b []byte, schema *shape) error {
 		if n = protowire.ConsumeFieldValue(number, kind, b); n < 0 {
 			return protowire.ParseError(n)
 		}
-		at := slices.Index(schema.numbers, number)
-		if at < 0 {
+		switch at := slices.Index(schema.numbers, number); {
+		case at < 0 && !schema.batch:
 			return fmt.Errorf("this node knows no field %d in a %s: leave it out, or upgrade every node first", number, schema.name)
-		}
-		if field := schema.shapes[at]; field != nil && kind == protowire.BytesType {
+		case at >= 0 && schema.shapes[at] != nil && kind == protowire.BytesType:
 			inner, _ := protowire.ConsumeBytes(b)
-			if err := checkShape(inner, field); err != nil {
+			if err := checkShape(inner, schema.shapes[at]); err != nil {
 				return err
 			}
 		}

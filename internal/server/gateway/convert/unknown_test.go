@@ -19,12 +19,16 @@ func TestNoFieldOfANewerClientIsIgnored(t *testing.T) {
 		withField(m)
 	}
 	for _, sent := range []proto.Message{change, &pb.PlaceBetRequest{Bet: bet}, &pb.PlaceBetsRequest{Items: []*pb.Item{item}}} {
-		b, err := proto.Marshal(sent)
-		if err == nil {
-			err = BinaryCodec{}.Unmarshal(b, sent.ProtoReflect().New().Interface())
-		}
+		err := BinaryCodec{}.Unmarshal(encoded(t, sent), sent.ProtoReflect().New().Interface())
 		if err == nil || !strings.Contains(err.Error(), "no field 99") {
 			t.Errorf("a %T got %v", sent, err)
 		}
+	}
+
+	hinted := &pb.PlaceBetsRequest{Items: []*pb.Item{{Market: "north.final"}}}
+	withField(hinted)
+	got := new(pb.PlaceBetsRequest)
+	if err := (BinaryCodec{}).Unmarshal(encoded(t, hinted), got); err != nil || len(got.Items) != 1 {
+		t.Errorf("with a hint beside its items, a batch got %v and %v", got, err)
 	}
 }
