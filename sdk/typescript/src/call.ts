@@ -8,6 +8,7 @@ import type { Item } from "./items.js";
 import type { Lane } from "./lanes.js";
 import type { Router } from "./router.js";
 import { onAbort } from "./signals.js";
+import type { Slots } from "./slots.js";
 
 // A failed attempt is repeated after the node's pushback and a random wait, whose range doubles between these bounds.
 const minBackoffMs = 10;
@@ -52,7 +53,7 @@ export interface Shared {
   router: Router;
   hedges: HedgeBudget;
   /** Those that have no result yet. */
-  calls: Set<Call>;
+  calls: Slots<Call>;
 }
 
 export const reasons = { closed: "the client was closed", canceled: "the call's signal was aborted" };
@@ -100,8 +101,11 @@ export class Call {
   private advanceAt = Number.POSITIVE_INFINITY;
   /** For the sooner of `advanceAt` and the deadline. A timer costs a tenth of what a bet does, so there is only one. */
   private timer?: NodeJS.Timeout;
+  /** What it has given the pacer. */
+  private step?: () => void;
   private readonly surroundings: Surroundings;
   private readonly router: Router;
+  private readonly ticket: number;
   private readonly unlisten?: () => void;
 
   constructor(
@@ -117,11 +121,9 @@ export class Call {
     this.next = plan.first;
     this.deadline = performance.now() + plan.patienceMs;
     this.unlisten = plan.signal && onAbort(plan.signal, () => this.giveUp("canceled", reasons.canceled));
-    shared.calls.add(this);
+    this.ticket = shared.calls.put(this);
     shared.hedges.earn();
-    // To send an item costs about as much as it cost the program to make it, so the program's own pace is enough.
-    if ("carrier" in plan.request) this.advance();
-    else this.advanceInTurn();
+    this.advanceInTurn();
   }
 
   /** Ends the call with no final answer. Attempts that are open run on, so a write is in doubt. */
@@ -130,13 +132,14 @@ export class Call {
     this.fail(this.plan.key ? new InDoubtError(this.plan.key, why) : new HomewardError(failure, why));
   }
 
-  private readonly advance = (): void => {
+  private advance(): void {
     const { north, south } = this;
     const now = this.surroundings.clock.now();
     if (north === undefined && south === undefined) this.sendToBetterRegion(now);
     else if (north !== undefined && south === undefined) this.hedge(north, "south", now);
     else if (south !== undefined && north === undefined) this.hedge(south, "north", now);
-  };
+    else this.awaitOnlyDeadline();
+  }
 
   private sendToBetterRegion(now: number): void {
     const usual = this.router.pick(this.next, now);
@@ -191,7 +194,7 @@ export class Call {
       this.lastFailure = endpoint.failure ?? `${endpoint.url}: ${error.message}`;
       // The other region's failure must not cut short a wait that this one asked for.
       const now = this.surroundings.clock.now();
-      this.surroundings.pacer.cancel(this.advance);
+      this.cancelStep();
       this.pushedBackUntil = Math.max(this.pushedBackUntil, now + pushbackMs(error));
       this.advanceAfter(this.pushedBackUntil - now + this.backoffMs(), now);
     } else if (this.plan.key && this.attempts > 1 && this.speaksForOneAttempt(final)) {
@@ -229,11 +232,23 @@ export class Call {
     else this.advanceInTurn();
   }
 
+  /** To send an item costs less than it cost the program to make it, so only a call of its own needs the pacer. */
   private advanceInTurn(): void {
+    if (this.plan.lane === "stops" || "carrier" in this.plan.request) {
+      this.advance();
+      return;
+    }
+    this.awaitOnlyDeadline();
+    this.step ??= () => this.advance();
+    this.surroundings.pacer.begin(this.step);
+  }
+
+  private awaitOnlyDeadline(): void {
     this.advanceAfter(Number.POSITIVE_INFINITY, 0);
-    if (this.plan.lane === "stops") this.advance();
-    else if (this.plan.lane === "streams") this.surroundings.pacer.goOn(this.advance);
-    else this.surroundings.pacer.begin(this.advance);
+  }
+
+  private cancelStep(): void {
+    if (this.step !== undefined) this.surroundings.pacer.cancel(this.step);
   }
 
   private fail(error: Error): void {
@@ -243,9 +258,9 @@ export class Call {
 
   private finish(): void {
     this.finished = true;
-    this.surroundings.pacer.cancel(this.advance);
+    this.cancelStep();
     clearTimeout(this.timer);
     this.unlisten?.();
-    this.shared.calls.delete(this);
+    this.shared.calls.take(this.ticket);
   }
 }

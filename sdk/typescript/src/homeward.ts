@@ -42,6 +42,7 @@ import { Pacer } from "./pacer.js";
 import { requireNewFields, usesNewFields } from "./protocol.js";
 import { Router } from "./router.js";
 import { onAbort } from "./signals.js";
+import { Slots } from "./slots.js";
 import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
 
 /** How many suspensions and other stops may be in flight beyond `maxInFlight`. */
@@ -93,7 +94,7 @@ export class Homeward {
     for (const [name, value] of Object.entries({ patienceMs, hedgeAfterMs, maxInFlight })) requireInRange(name, value);
     this.options = { region, patienceMs, hedgeAfterMs, maxInFlight };
     this.router = new Router({ cluster: validated(cluster), clock: new Clock(), pacer: new Pacer() }, hedgeAfterMs);
-    this.shared = { router: this.router, hedges: new HedgeBudget(), calls: new Set() };
+    this.shared = { router: this.router, hedges: new HedgeBudget(), calls: new Slots() };
   }
 
   /**
@@ -246,7 +247,7 @@ export class Homeward {
   /** Drops the connections, and ends every call that has no result yet: a write ends in doubt. */
   close(): void {
     this.closing.abort();
-    for (const call of this.shared.calls) call.giveUp("closed", reasons.closed);
+    for (const call of this.shared.calls.takeAll()) call.giveUp("closed", reasons.closed);
     this.router.close();
     this.router.surroundings.clock.stop();
   }

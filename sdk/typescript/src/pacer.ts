@@ -5,7 +5,7 @@ const shortestSliceMs = 4;
 const shareOfTurn = 1 / 4;
 
 /**
- * Gives the client's bulk work a slice of each turn of the event loop: single calls, pages to decode, and bets to send again.
+ * Gives the client's bulk work a slice of each turn of the event loop: single calls to make, and pages and answers to decode.
  *
  * A backlog would otherwise be done in one turn that lasts for seconds, and a suspension needs several turns for its answer.
  */
@@ -21,20 +21,15 @@ export class Pacer {
     void this.run();
   }
 
-  /** The same, but ahead of all that `begin` was given. */
-  goOn(step: () => void): void {
-    this.underWay.add(step);
-    void this.run();
-  }
-
-  /** What follows an await of this is a step. */
+  /** What follows an await of this is a step, ahead of all that `begin` was given. */
   turn(): Promise<void> {
-    return new Promise((resolve) => this.goOn(resolve));
+    return new Promise((resolve) => {
+      this.underWay.add(resolve);
+      void this.run();
+    });
   }
 
   cancel(step: () => void): void {
-    if (!this.running) return; // Most calls never have a step, and to look one up would make it a hash code.
-    this.underWay.delete(step);
     this.fresh.delete(step);
   }
 

@@ -9,14 +9,15 @@ import type { Record } from "./gen/homeward/v1/record_pb.js";
 import type { Carrier } from "./items.js";
 import type { Pacer } from "./pacer.js";
 import { tearDown } from "./session.js";
+import { Slots } from "./slots.js";
 import { Writer } from "./writer.js";
 
 /** This keeps a message under the 4 MiB that a node accepts. */
 const maxBatch = 2048;
 /** A message costs both ends as much as dozens of bets do. So a lone request leaves at once, but the next waits for this long after it. */
 const batchGapMs = 2;
-/** A message with so many suggests a backlog, and takes milliseconds. */
-const manyAnswers = 256;
+/** So many take milliseconds, with what the program does about them. A backlog is dealt with in steps of that size. */
+const answersInStep = 256;
 /** The number of the list of items, in each stream's request. */
 const itemsField = 1;
 
@@ -36,12 +37,12 @@ interface Answer {
 export class Stream {
   ended = false;
   private readonly hangUp = new AbortController();
-  private readonly waiters = new Map<number, Attempt>();
-  /** Their tags run up to `lastTag`. */
+  private readonly waiters = new Slots<Attempt>();
+  /** The batches that are full, and then what the writer has. */
   private readonly unsent: Uint8Array[] = [];
   private readonly writer = new Writer();
   private wake?: () => void;
-  private lastTag = 0;
+  private itemsInWriter = 0;
   private sentAt = Number.NEGATIVE_INFINITY;
   /** A node answers every item, so a stream that owes some and has long been silent is lost. */
   private readonly silence = setTimeout(() => {
@@ -60,16 +61,18 @@ export class Stream {
   /** Fails as a call of its own would. */
   send(item: Uint8Array, attempt: Attempt): void {
     if (this.waiters.size === 0) this.silence.refresh();
-    this.unsent.push(item);
+    const opened = this.writer.open(itemsField);
+    this.writer.raw(item);
+    this.writer.integer(this.carrier.item.field.tag.number, this.waiters.put(attempt));
+    this.writer.close(opened);
+    if (++this.itemsInWriter === maxBatch) this.unsent.push(this.finishBatch());
     this.wakeSoon();
-    this.waiters.set(++this.lastTag, attempt);
   }
 
   end(error: Error): void {
     this.ended = true;
     clearTimeout(this.silence);
-    for (const attempt of this.waiters.values()) attempt.failed(error);
-    this.waiters.clear();
+    for (const attempt of this.waiters.takeAll()) attempt.failed(error);
     this.wakeSoon();
     tearDown(() => this.hangUp.abort());
   }
@@ -86,8 +89,9 @@ export class Stream {
   /** As an Empty, a batch passes through Connect as the bytes that it is. */
   private async *batches(): AsyncGenerator<Empty> {
     while (!this.ended) {
-      if (this.unsent.length > 0) {
-        yield fromBinary(EmptySchema, this.takeBatch());
+      if (this.unsent.length + this.itemsInWriter > 0) {
+        this.sentAt = performance.now();
+        yield fromBinary(EmptySchema, this.unsent.shift() ?? this.finishBatch());
       } else {
         await new Promise<void>((resolve) => {
           this.wake = resolve;
@@ -96,22 +100,15 @@ export class Stream {
     }
   }
 
-  private takeBatch(): Uint8Array {
-    const tagField = this.carrier.item.field.tag.number;
-    let tag = this.lastTag - this.unsent.length;
-    for (const item of this.unsent.splice(0, maxBatch)) {
-      const opened = this.writer.open(itemsField);
-      this.writer.raw(item);
-      this.writer.integer(tagField, ++tag);
-      this.writer.close(opened);
-    }
-    this.sentAt = performance.now();
+  private finishBatch(): Uint8Array {
+    this.itemsInWriter = 0;
     return this.writer.finish();
   }
 
   private async receive(transport: Transport): Promise<void> {
     const { method } = this.carrier;
     let answered = false;
+    let inStep = 0;
     try {
       const raw = { ...method, input: EmptySchema, output: EmptySchema };
       for await (const message of (await transport.stream(raw, this.hangUp.signal, undefined, undefined, this.batches())).message) {
@@ -121,7 +118,10 @@ export class Stream {
         this.onAnswers();
         const { answers } = decode(method.output, message) as Message & { answers: Answer[] };
         for (const answer of answers) this.deliver(answer);
-        if (answers.length >= manyAnswers) await this.pacer.turn(); // More may be waiting.
+        inStep += answers.length;
+        if (inStep < answersInStep) continue;
+        inStep = 0;
+        await this.pacer.turn();
       }
       this.end(new Error("the node ended the stream"));
     } catch (error) {
@@ -133,9 +133,7 @@ export class Stream {
   }
 
   private deliver(answer: Answer): void {
-    const tag = Number(answer.tag);
-    const attempt = this.waiters.get(tag);
-    this.waiters.delete(tag);
+    const attempt = this.waiters.take(Number(answer.tag));
     const { error, reading, record, durableIn } = answer;
     if (error !== undefined) {
       const { message, code, retryAfter } = error;

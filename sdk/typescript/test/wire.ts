@@ -62,7 +62,7 @@ test("a number that its field cannot hold is refused, and spoils no later reques
   }
   for (const marketVersion of [-1n, 2n ** 64n]) await assert.rejects(homeward.placeBet({ ...key, marketVersion }), { failure: "invalid" });
   await homeward.placeBet(key);
-  assert.deepEqual(items, [create(ItemSchema, { ...key, kind: RecordKind.BET, tag: 1n })]);
+  assert.deepEqual(items, [create(ItemSchema, { ...key, kind: RecordKind.BET })]);
 });
 
 test("a record is as the library would decode it, in an answer, a page and the feed", async (t) => {
@@ -82,7 +82,7 @@ test("a short read arrives on a stream, with the fields that it was given", asyn
   const { homeward, reads } = await startNode(t);
   const read = { market: key.market, after: 5n, limit: 3, consistency: 2, allKinds: true };
   assert.equal((await homeward.read(MarketService.method.readMarket, read)).escrow, 8n);
-  assert.deepEqual(reads, [create(ReadItemSchema, { ...read, tag: 1n })]);
+  assert.deepEqual(reads, [create(ReadItemSchema, { ...read })]);
 });
 
 /** The node answers the writes with the records above, in turn. */
