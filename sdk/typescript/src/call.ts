@@ -43,6 +43,8 @@ export interface Plan {
   /** An attempt can do part of it, and then meet a conflict. */
   mayBeHalfMade: boolean;
   first: Region;
+  /** The market, or else the funded account, whose shard decides it. Empty if there is no one such. */
+  book: string;
   hedgeAfterMs: number;
   patienceMs: number;
   signal?: AbortSignal;
@@ -142,16 +144,16 @@ export class Call {
   }
 
   private sendToBetterRegion(now: number): void {
-    const usual = this.router.pick(this.next, now);
+    const usual = this.router.pick(this.next, this.plan.book, now);
     const health = usual?.health(now) ?? Number.POSITIVE_INFINITY;
-    const other = health === Health.Ready ? undefined : this.router.pick(otherRegion(this.next), now);
+    const other = health === Health.Ready ? undefined : this.router.pick(otherRegion(this.next), this.plan.book, now);
     if (other !== undefined && other.health(now) < health) this.send(otherRegion(this.next), other, now);
     else if (usual !== undefined) this.send(this.next, usual, now);
     else this.advanceAfter(this.backoffMs(), now); // Only a witness is known so far.
   }
 
   private hedge(first: Leg, region: Region, now: number): void {
-    const endpoint = this.router.pick(region, now);
+    const endpoint = this.router.pick(region, this.plan.book, now);
     const reachable = endpoint !== undefined && endpoint.health(now) !== Health.Down;
     if (reachable && this.mayHedge(first.endpoint)) this.send(region, endpoint, now);
     else this.advanceAfter(Math.max(now - first.sentAt, this.plan.hedgeAfterMs) / 2, now);

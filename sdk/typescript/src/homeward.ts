@@ -284,8 +284,10 @@ export class Homeward {
     const request = itemOf(method, init) ?? snapshot(method.input, init);
     const mayBeHalfMade =
       isMessage(request, HaltRequestSchema) || (isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1);
-    const first = this.options.region ?? homeOf(key ?? keyOf(init));
-    return { method, request, lane: laneOf(request), key, mayBeHalfMade, first, hedgeAfterMs, patienceMs, signal };
+    const about = key ?? keyOf(init);
+    const first = this.options.region ?? homeOf(about);
+    const book = String(about.market || about.account);
+    return { method, request, lane: laneOf(request), key, mayBeHalfMade, first, book, hedgeAfterMs, patienceMs, signal };
   }
 
   private async startOnceUpgraded(plan: Plan): Promise<Message> {

@@ -42,6 +42,7 @@ export class Stream {
   private readonly unsent: Uint8Array[] = [];
   private readonly writer = new Writer();
   private wake?: () => void;
+  private lastError?: ConnectError;
   private itemsInWriter = 0;
   private sentAt = Number.NEGATIVE_INFINITY;
   /** A node answers every item, so a stream that owes some and has long been silent is lost. */
@@ -136,13 +137,20 @@ export class Stream {
     const attempt = this.waiters.take(Number(answer.tag));
     const { error, reading, record, durableIn } = answer;
     if (error !== undefined) {
-      const { message, code, retryAfter } = error;
-      const metadata = { [statusHeader]: String(code), [pushbackHeader]: String(retryAfter ? durationMs(retryAfter) : 0) };
-      attempt?.failed(new ConnectError(message, code as number, metadata));
+      attempt?.failed(this.errorFor(error));
     } else if (reading === undefined && record === undefined) {
       attempt?.failed(new Error("the answer is empty"));
     } else {
       attempt?.answered(reading ?? ({ $typeName: attempt.method.output.typeName, record, durableIn } as Message));
     }
+  }
+
+  /** An error costs several times what a bet does, and in an overload thousands are alike. */
+  private errorFor({ message, code, retryAfter }: ItemError): Error {
+    const pushback = String(retryAfter ? durationMs(retryAfter) : 0);
+    const last = this.lastError;
+    if (last?.rawMessage === message && last.code === (code as number) && last.metadata.get(pushbackHeader) === pushback) return last;
+    this.lastError = new ConnectError(message, code as number, { [statusHeader]: String(code), [pushbackHeader]: pushback });
+    return this.lastError;
   }
 }

@@ -126,6 +126,7 @@ type puppet struct {
 	homewardv1connect.UnimplementedClusterServiceHandler
 	name     string
 	nodes    []*v1.Node
+	routes   []*v1.Route  // By default, one for each home.
 	removed  atomic.Int32 // So many of the last nodes are no longer listed.
 	decide   func(context.Context) *v1.ItemError
 	statuses atomic.Int32
@@ -201,10 +202,13 @@ func (p *puppet) handler() http.Handler {
 
 func (p *puppet) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	p.statuses.Add(1)
-	routes := []*v1.Route{{Shard: "north/0", Owner: "north-1"}, {Shard: "south/0", Owner: "south-1"}}
+	routes := p.routes
+	if routes == nil {
+		routes = []*v1.Route{{Shard: "north/0", Owner: "north-1"}, {Shard: "south/0", Owner: "south-1"}}
+	}
 	nodes := p.nodes[:len(p.nodes)-int(p.removed.Load())]
 	protocol := &v1.Protocol{InForce: p.protocol.Load()}
-	return connect.NewResponse(&v1.GetStatusResponse{Node: p.name, Ready: true, ShardsPerHome: 1, Nodes: nodes, Routes: routes, Protocol: protocol}), nil
+	return connect.NewResponse(&v1.GetStatusResponse{Node: p.name, Ready: true, ShardsPerHome: uint32(len(routes) / 2), Nodes: nodes, Routes: routes, Protocol: protocol}), nil
 }
 
 func (p *puppet) PlaceBet(ctx context.Context, request *connect.Request[v1.PlaceBetRequest]) (*connect.Response[v1.PlaceBetResponse], error) {

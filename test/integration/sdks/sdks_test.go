@@ -29,6 +29,7 @@ var scenarios = []struct {
 	{"Backlog", backlog},
 	{"SplitBooks", splitBooks},
 	{"Hedge", hedge},
+	{"Entrances", entrances},
 	{"LongLine", longLine},
 	{"LateRegion", lateRegion},
 	{"Pushback", pushback},

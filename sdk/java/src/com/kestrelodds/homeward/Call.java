@@ -35,6 +35,8 @@ final class Call<Q extends Message, R> {
   private final MethodDescriptor<Q, R> method;
   private final Q request;
   private final Carrier<?, ?> carrier;
+  /** The market, or else the funded account, whose shard decides it. Empty if there is no one such. */
+  private final String book;
   private final Effect effect;
   private final Duration patience;
   private final long hedgeAfter;
@@ -65,7 +67,9 @@ final class Call<Q extends Message, R> {
     // It allows for the way to the nearest node. From farther than that, the other region may well be quicker.
     hedgeAfter = options.hedgeAfter.toNanos() + router.distance.nearest;
     deadline = loop.now() + patience.toNanos();
-    next = options.firstFor(Key.of(method, request).startsAt());
+    Key key = Key.of(method, request);
+    book = key.market().isEmpty() ? key.account() : key.market();
+    next = options.firstFor(key.startsAt());
   }
 
   void start() {
@@ -96,8 +100,8 @@ final class Call<Q extends Message, R> {
   }
 
   private void sendToBetterRegion(long now) {
-    Endpoint usual = router.pick(next, now);
-    Endpoint other = usual != null && usual.health(now) == Endpoint.Health.READY ? null : router.pick(next.other(), now);
+    Endpoint usual = router.pick(next, book, now);
+    Endpoint other = usual != null && usual.health(now) == Endpoint.Health.READY ? null : router.pick(next.other(), book, now);
     if (other != null && (usual == null || other.health(now).compareTo(usual.health(now)) < 0)) {
       send(next.other(), other, now);
     } else if (usual != null) {
@@ -108,7 +112,7 @@ final class Call<Q extends Message, R> {
   }
 
   private void hedge(Leg first, long now) {
-    Endpoint endpoint = router.pick(first.region.other(), now);
+    Endpoint endpoint = router.pick(first.region.other(), book, now);
     if (endpoint != null && endpoint.health(now) != Endpoint.Health.DOWN && mayHedge(first.endpoint, now)) {
       send(first.region.other(), endpoint, now);
     } else {

@@ -2,6 +2,7 @@ package com.kestrelodds.homeward;
 
 import com.kestrelodds.homeward.v1.GetStatusResponse;
 import com.kestrelodds.homeward.v1.Node;
+import com.kestrelodds.homeward.v1.Route;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ final class Router {
   /** Those that the caller gave, those that the cluster lists, and former ones that still answer. */
   private final Map<Address, Endpoint> endpoints = new ConcurrentSkipListMap<>();
   private final Set<Address> given;
+  /** By region and shard, the node that is nearest to its owner, or null. */
+  private final Endpoint[][] entrances = new Endpoint[2][0];
 
   Router(Loop loop, Dialer dialer, Cluster cluster, Duration silentAfter) {
     this.loop = loop;
@@ -48,8 +51,13 @@ final class Router {
     return endpoints.values().stream().filter(e -> serves(e, site)).collect(Collectors.toList());
   }
 
-  /** Returns any one of a region's healthiest nodes, or null if it has none. */
-  Endpoint pick(Region region, long now) {
+  /** Returns the entrance for a market or a funded account if that is ready, or else any of the region's healthiest nodes, or null. */
+  Endpoint pick(Region region, String id, long now) {
+    Endpoint[] known = entrances[region.ordinal()];
+    int shard = Shards.of(id, known.length / 2);
+    if (shard != Shards.NONE && known[shard] != null && known[shard].health(now) == Endpoint.Health.READY) {
+      return known[shard];
+    }
     Endpoint picked = null;
     double best = Double.MAX_VALUE;
     for (Endpoint endpoint : endpoints.values()) {
@@ -91,8 +99,32 @@ final class Router {
       }
     });
     forgetFormerNodes(listed.keySet());
+    learnEntrances(status, listed);
     distance = new Distance(endpoints.values().stream()
         .filter(e -> !e.site.equals(WITNESS) && e.health(loop.now()) != Endpoint.Health.DOWN).mapToLong(e -> e.roundTrip.nanos));
+  }
+
+  /** Each region's come from its own nodes, which know them even when the regions are cut apart. */
+  private void learnEntrances(GetStatusResponse status, Map<Address, Node> listed) {
+    for (Region region : Region.values()) {
+      Map<String, Endpoint> here = new HashMap<>();
+      listed.forEach((url, node) -> {
+        if (node.getSite().equals(region.site())) {
+          here.put(node.getName(), endpoints.get(url));
+        }
+      });
+      if (!status.getReady() || !here.containsKey(status.getNode())) {
+        continue;
+      }
+      Endpoint[] found = new Endpoint[2 * status.getShardsPerHome()];
+      for (Route route : status.getRoutesList()) {
+        int shard = Shards.named(route.getShard(), status.getShardsPerHome());
+        if (shard != Shards.NONE) {
+          found[shard] = route.getEntrancesList().stream().map(here::get).filter(Objects::nonNull).findFirst().orElse(null);
+        }
+      }
+      entrances[region.ordinal()] = found;
+    }
   }
 
   /** Their addresses may soon be other machines'. One that was never listed may be a proxy's or a tunnel's, and is kept. */
