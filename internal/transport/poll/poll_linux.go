@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -16,12 +15,11 @@ import (
 	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
-const (
-	// maxReads bounds what one socket gives in one Wait, to 2 MiB. The rest stays in the kernel, and slows its sender.
-	maxReads = 16
-	// maxReady bounds the sockets that one Wait reads. Epoll puts the others first the next time.
-	maxReady = 256
-)
+// ConsumersMayBlock is true where each runs on the goroutine that called Read.
+const ConsumersMayBlock = false
+
+// maxReads bounds what one socket gives in one Wait, to 2 MiB. The rest stays in the kernel, and slows its sender.
+const maxReads = 16
 
 // The states of the goroutine that waits.
 const (
@@ -30,27 +28,26 @@ const (
 	woken
 )
 
-// Poller is an epoll instance that Go's own poller watches, so a sleeper costs no thread. Wait and
-// Close belong to one goroutine. Any may call the rest.
+// Poller sleeps on a socket.Epoll, which costs no thread. Wait and Close belong to one goroutine. Any may call the rest.
 //
 // None of its system calls can block, so it makes them raw. An ordinary one would wake the
 // runtime's monitor thread.
 type Poller struct {
-	epoll, timer, bell descriptor // The bell is an eventfd.
-	state              atomic.Int32
+	epoll       *socket.Epoll
+	timer, bell socket.Descriptor // The bell is an eventfd.
+	state       atomic.Int32
 
 	mu      sync.Mutex // Held while consumers run.
 	watches map[int32]*watch
 	lastKey int32 // Descriptors would not do as keys, since a closed one's number is soon used again.
+	buffer  [readSize]byte
+	arrived arrived
 
 	// These belong to Wait.
-	boundPoll            func(epoll uintptr) bool // To bind these two methods for each wait would make garbage.
+	boundPoll            func() bool // To bind these two methods for each wait would make garbage.
 	boundSetTimer        func(timer uintptr)
 	due, timerAt, wokeAt time.Time
 	failure              error
-	ready                [maxReady]unix.EpollEvent
-	buffer               [readSize]byte
-	arrived              arrived
 }
 
 // watch is a socket that the poller reads.
@@ -62,16 +59,19 @@ type watch struct {
 
 // New returns one that the caller must close.
 func New() (*Poller, error) {
-	p := &Poller{watches: map[int32]*watch{}}
+	epoll, err := socket.NewEpoll()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{epoll: epoll, watches: map[int32]*watch{}}
 	p.boundPoll, p.boundSetTimer = p.poll, p.setTimer
-	err := errors.Join(
-		p.epoll.open(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
-		p.timer.open(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)),
-		p.bell.open(unix.Eventfd(0, unix.EFD_CLOEXEC)),
+	err = errors.Join(
+		p.timer.Open(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)),
+		p.bell.Open(unix.Eventfd(0, unix.EFD_CLOEXEC)),
 	)
 	if err == nil {
 		// These two only end a sleep. They are edge-triggered, so neither ever needs to be read.
-		err = errors.Join(p.add(p.timer, 0, unix.EPOLLIN|unix.EPOLLET), p.add(p.bell, 0, unix.EPOLLIN|unix.EPOLLET))
+		err = errors.Join(epoll.Add(p.timer, 0, unix.EPOLLIN|unix.EPOLLET), epoll.Add(p.bell, 0, unix.EPOLLIN|unix.EPOLLET))
 	}
 	if err != nil {
 		p.Close()
@@ -82,13 +82,13 @@ func New() (*Poller, error) {
 
 // Close frees the poller. A later Wake does nothing.
 func (p *Poller) Close() {
-	for _, d := range []descriptor{p.epoll, p.timer, p.bell} {
-		d.file.Close()
-	}
+	p.epoll.Close()
+	p.timer.Close()
+	p.bell.Close()
 }
 
 // Read has the goroutine that calls Wait pass the bytes of conn to consume, which must not block. It
-// returns when either fails, or ctx ends. Closing conn does not end it.
+// returns when either fails, or ctx ends. Closing conn does not end it. Unless conn is from socket.Detach, its packets also wake another thread.
 func (p *Poller) Read(ctx context.Context, conn net.Conn, consume Consumer) error {
 	if err := consume(new(arrived)); err != ErrDrained { // It may have read ahead already.
 		return err
@@ -100,7 +100,7 @@ func (p *Poller) Read(ctx context.Context, conn net.Conn, consume Consumer) erro
 		defer p.mu.Unlock()
 		p.forget(key, w)
 	}()
-	if err := p.add(w.socket, key, unix.EPOLLIN); err != nil {
+	if err := p.epoll.Add(w.socket, key, unix.EPOLLIN|unix.EPOLLRDHUP); err != nil {
 		return err
 	}
 	select {
@@ -124,19 +124,7 @@ func (p *Poller) register(w *watch) (key int32) {
 // forget is called with mu held.
 func (p *Poller) forget(key int32, w *watch) {
 	delete(p.watches, key)
-	_ = p.change(unix.EPOLL_CTL_DEL, w.socket, nil) // It fails only if the socket is no longer watched.
-}
-
-func (p *Poller) add(target syscall.RawConn, key int32, events uint32) error {
-	return p.change(unix.EPOLL_CTL_ADD, target, &unix.EpollEvent{Events: events, Fd: key})
-}
-
-func (p *Poller) change(op int, target syscall.RawConn, event *unix.EpollEvent) error {
-	var targetErr, changeErr error
-	epollErr := p.epoll.Control(func(epoll uintptr) {
-		targetErr = target.Control(func(fd uintptr) { changeErr = unix.EpollCtl(int(epoll), op, int(fd), event) })
-	})
-	return errors.Join(epollErr, targetErr, changeErr)
+	_ = p.epoll.Remove(w.socket) // It fails only if the socket is no longer watched.
 }
 
 // Wake never blocks, and costs a system call only if the waiter is asleep.
@@ -155,17 +143,19 @@ func ring(bell uintptr) {
 // the sockets, at least once. Bytes end the wait only if their consumer calls Wake.
 func (p *Poller) Wait(due time.Time) error {
 	p.due = due
-	err := p.epoll.Read(p.boundPoll)
+	err := p.epoll.Await(p.boundPoll)
 	p.state.Store(awake)
 	return errors.Join(err, p.failure)
 }
 
 // poll reports whether the wait is over. If not, Go calls it again when there is a new event.
-func (p *Poller) poll(epoll uintptr) (over bool) {
+func (p *Poller) poll() (over bool) {
 	p.wokeAt = time.Now()
 	p.state.CompareAndSwap(asleep, awake)
 	for more := true; more; {
-		more = p.readReady(epoll)
+		if more, p.failure = p.readReady(); p.failure != nil {
+			return true
+		}
 		if p.state.Load() == woken || time.Until(p.due) <= 0 {
 			return true
 		}
@@ -186,28 +176,23 @@ func (p *Poller) setTimer(timer uintptr) {
 }
 
 // readReady reads the sockets that have bytes, and reports whether it may have left some.
-func (p *Poller) readReady(epoll uintptr) (more bool) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&p.ready)), maxReady, 0, 0, 0)
-	if errno == unix.EINTR {
-		return true
-	} else if errno != 0 {
-		p.failure = os.NewSyscallError("epoll_pwait", errno)
-		return false
-	}
+func (p *Poller) readReady() (more bool, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, event := range p.ready[:count] {
+	events, more, err := p.epoll.Ready()
+	for _, event := range events {
 		w := p.watches[event.Fd]
 		if w == nil {
 			continue
 		}
 		left, err := p.read(w)
-		if more = more || left; err != nil {
+		hungUp := event.Events&^unix.EPOLLIN != 0 // The end is behind those bytes, and no further event will tell of it.
+		if more = more || left || hungUp; err != nil {
 			p.forget(event.Fd, w)
 			w.failed <- err
 		}
 	}
-	return more || count == maxReady
+	return more, err
 }
 
 func (p *Poller) read(w *watch) (left bool, _ error) {
@@ -237,20 +222,4 @@ func (a *arrived) Read(b []byte) (int, error) {
 	n := copy(b, *a)
 	*a = (*a)[n:]
 	return n, nil
-}
-
-// descriptor cannot be closed while a call of Control uses it.
-type descriptor struct {
-	syscall.RawConn
-	file *os.File
-}
-
-func (d *descriptor) open(fd int, err error) error {
-	if err != nil {
-		return err
-	}
-	modeErr := unix.SetNonblock(fd, true) // Or Go's poller would not watch it.
-	d.file = os.NewFile(uintptr(fd), "poller")
-	d.RawConn, err = d.file.SyscallConn()
-	return errors.Join(modeErr, err)
 }

@@ -8,11 +8,17 @@ import (
 	"time"
 )
 
+// ConsumersMayBlock is true where each runs on the goroutine that called Read.
+const ConsumersMayBlock = true
+
 // Poller uses Go's own timers and goroutines where there is no epoll.
-type Poller struct{ woken chan struct{} }
+type Poller struct {
+	woken  chan struct{}
+	wokeAt time.Time
+}
 
 // New returns one that the caller must close.
-func New() (*Poller, error) { return &Poller{make(chan struct{}, 1)}, nil }
+func New() (*Poller, error) { return &Poller{woken: make(chan struct{}, 1)}, nil }
 
 // Read passes the bytes of conn to consume, until either fails.
 func (*Poller) Read(_ context.Context, conn net.Conn, consume Consumer) error {
@@ -25,6 +31,7 @@ func (p *Poller) Wait(due time.Time) error {
 	case <-p.woken:
 	case <-time.After(time.Until(due)):
 	}
+	p.wokeAt = time.Now()
 	return nil
 }
 

@@ -99,6 +99,18 @@ func TestABurstArrivesWholeAndThenItsEnd(t *testing.T) {
 	}
 }
 
+func TestAnEndThatComesWithTheLastBytesIsSeen(t *testing.T) {
+	p := newPoller(t)
+	for range 20 {
+		near, far := connect(t)
+		far.Write([]byte("last words"))
+		far.Close()
+		if got, err := readAll(t.Context(), p, near); err != io.EOF || string(got) != "last words" {
+			t.Fatalf("got %q, and then %v", got, err)
+		}
+	}
+}
+
 func TestAReadEndsWithItsContextAndConnection(t *testing.T) {
 	near, _ := connect(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)

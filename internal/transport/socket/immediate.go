@@ -18,10 +18,10 @@ type Immediate struct {
 	err     error
 }
 
-// NewImmediate takes a connection from Listen or Dial.
+// NewImmediate takes a connection from Listen, Dial or Detach.
 func NewImmediate(conn net.Conn) *Immediate {
 	s := new(Immediate)
-	s.RawConn, _ = conn.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	s.RawConn, _ = conn.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
 	s.call = func(fd uintptr) { s.n, s.err = transfer(fd, s.bytes, s.writing) }
 	return s
 }

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -143,14 +144,21 @@ func (c *polledConn) Close() error {
 	return c.describe("close", unix.Close(c.fd))
 }
 
-// CloseWrite is that of a net.TCPConn.
-func (c *polledConn) CloseWrite() error {
+// Control implements Controller.
+func (c *polledConn) Control(use func(fd uintptr)) error {
 	c.inUse.RLock()
 	defer c.inUse.RUnlock()
 	if c.closed.Load() {
-		return c.describe("close", net.ErrClosed)
+		return net.ErrClosed
 	}
-	return c.describe("close", unix.Shutdown(c.fd, unix.SHUT_WR))
+	use(uintptr(c.fd))
+	return nil
+}
+
+// CloseWrite is that of a net.TCPConn.
+func (c *polledConn) CloseWrite() (err error) {
+	closed := c.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	return c.describe("close", cmp.Or(closed, err))
 }
 
 func (c *polledConn) LocalAddr() net.Addr  { return c.local }
