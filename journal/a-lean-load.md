@@ -87,6 +87,16 @@ The load's 4.0 cores on average did not change. Of those, 1.15 are the reads and
 **The relay** takes 2.6 to 2.9 cores in the calm, and 1.8 in a burst, when frames are fewer and larger. Half of that is its reads and writes, and three tenths the scheduler. An eighth was the runtime's monitor thread, which raw system calls now leave asleep.
 Its total did not fall, since the nodes meanwhile spent a quarter more on sending frames. The big day loses only whole regions, so links within one could go round the relay. That would change the test, and was not tried.
 
+## The relay's pumps
+A frame cost the relay three wake-ups: its reader's, its writer's and its timer's. Now four goroutines read and write every pipe, on the nodes' own poller. A pipe's goroutine takes over only to wait: for a gate, a cap or a full socket.
+What it holds, and when it stops reading, are as before. Three alternated runs each, on a 32-core VM whose host took up to 5 cores in the big days:
+
+| The relay | Before | After |
+| --- | --- | --- |
+| The peak: cores | 1.52, 1.59, 1.52 | 1.07, 1.10, 1.06 |
+| The same: context switches a second | 32,000 to 37,000 | 17,000 to 18,000 |
+| The big day's calm: cores | 2.14, 2.22, 2.16 | 1.85, 1.86, 1.73 |
+
 ## When to decide again
 If a run at full scale on a quiet machine is `void` for its load. What is left is the write for each single call, which is part of the workload, then the SDK's tenth, and then parsing.
 When credits go, `internal/lab/lean/credits.go` has all that the sender knows of them. It already sets no limit on a stream whose answers name none.

@@ -6,17 +6,18 @@ import (
 )
 
 func TestWritesThatAreDueTravelTogetherAndNoneTravelsEarly(t *testing.T) {
-	now, data := time.Now(), []byte("abcd")
-	chunks := make(chan chunk, len(data))
+	now := time.Now()
+	var line delayLine
 	for i, wait := range []time.Duration{-time.Second, 0, time.Second, time.Second} {
-		chunks <- chunk{data: data[i : i+1], due: now.Add(wait)}
+		line.add(copy(line.room(), "abcd"[i:i+1]), now.Add(wait))
 	}
-	line := delayLine{chunks: chunks}
 	for i, want := range []string{"ab", "cd"} {
-		c := line.next()
-		line.joinDue(&c, now.Add(time.Duration(i)*time.Second))
-		if string(c.data) != want {
-			t.Errorf("delivered %q, want %q", c.data, want)
+		at := now.Add(time.Duration(i) * time.Second)
+		if got := line.firstDue(at).data; string(got) != want {
+			t.Errorf("delivered %q, want %q", got, want)
+		}
+		if line.drop(len(want)); line.firstDue(at) != nil {
+			t.Errorf("more than %q is due", want)
 		}
 	}
 }

@@ -37,6 +37,9 @@ func (g *Gate) Open() {
 	}
 }
 
+// isClear reports whether pass would let anything through at once.
+func (g *Gate) isClear() bool { return g == nil || !g.isShut() && g.bandwidth.Load() == nil }
+
 func (g *Gate) isShut() bool { return g != nil && g.opened.Load() != nil }
 
 // whenOpen returns a channel that is closed once the gate is open.

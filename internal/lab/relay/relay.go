@@ -10,9 +10,11 @@ package relay
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/transport/poll"
 	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
@@ -36,12 +38,16 @@ type Relay struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	mu      sync.Mutex
+	pumps   [maxPumps]*pump // Each is started when it is first needed.
+	senders map[*Gate]int   // Numbers the machines, by their power.
 }
 
 // New returns a relay with no routes.
 func New() *Relay {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Relay{ctx: ctx, stop: stop}
+	return &Relay{ctx: ctx, stop: stop, senders: map[*Gate]int{}}
 }
 
 // Serve forwards the connections of a TCP listener, in the background. The
@@ -83,7 +89,36 @@ func (r *Relay) connect(caller *net.TCPConn, route Route) {
 		r.ignore(caller, needs) // The callee may have been killed just now.
 		return
 	}
-	join(r.ctx, caller, callee.(*net.TCPConn), route)
+	r.join(caller, callee.(*net.TCPConn), route)
+}
+
+// pumpFor gives all that a machine sends to one pump, since a node writes to its peers one after another.
+func (r *Relay) pumpFor(power *Gate) (*pump, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	number, known := r.senders[power]
+	if !known {
+		number = len(r.senders)
+		r.senders[power] = number
+	}
+	if power == nil { // Clients are many machines.
+		r.senders[power]++
+	}
+	p := &r.pumps[number%min(maxPumps, runtime.GOMAXPROCS(0))]
+	if *p == nil {
+		poller, err := poll.New()
+		if err != nil {
+			return nil, err
+		}
+		started := &pump{poller: poller}
+		r.running.Go(func() {
+			if err := started.run(r.ctx); err != nil {
+				panic(err) // A network that had silently stopped would pass for a fault of the nodes.
+			}
+		})
+		*p = started
+	}
+	return *p, nil
 }
 
 // ignore gives the caller silence while any gate is shut, and then a reset, so
