@@ -8,8 +8,10 @@ import (
 // draftedAccounts holds a draft's copies of the accounts that have changes in flight. Each funded bet
 // makes two, for a round trip each. So they are used again, and a debit allocates nothing.
 type draftedAccounts struct {
-	byName keyed.Table[draftedAccount] // Under hashMarket of their names.
-	free   []*draftedAccount
+	applied *accounts
+	hasher  hasher
+	byName  keyed.Table[draftedAccount] // Under hashMarket of their names.
+	free    []*draftedAccount
 
 	// Several rules ask about a debit's account in turn. These have the last that was found: its copy, or if it has none, its slot.
 	last     *draftedAccount
@@ -30,13 +32,13 @@ type draftedAccount struct {
 // maxFreeAccounts bounds what a burst leaves behind.
 const maxFreeAccounts = 4 << 10
 
-// findAccount returns an account's copy. If it has none, it returns its slot, which is nil if it has no statement.
-func (d *Draft) findAccount(id string) (*draftedAccount, *accountSlot) {
-	ds, as := &d.accounts, &d.ledger.Funds.accounts
+// find returns an account's copy. If it has none, it returns its slot, which is nil if it has no statement.
+func (ds *draftedAccounts) find(id string) (*draftedAccount, *accountSlot) {
+	as := ds.applied
 	if ds.last != nil && string(ds.last.name) == id || ds.lastSlot != nil && ds.lastSlot.id() == id {
 		return ds.last, ds.lastSlot
 	}
-	ds.last, ds.lastSlot = ds.byName.Find(d.ledger.hasher.hashMarket(id), func(a *draftedAccount) bool { return string(a.name) == id }), nil
+	ds.last, ds.lastSlot = ds.byName.Find(ds.hasher.hashMarket(id), func(a *draftedAccount) bool { return string(a.name) == id }), nil
 	if ds.last == nil {
 		if ref := as.find(as.hash(id), id); ref != 0 {
 			ds.lastSlot = as.slot(ref)
@@ -45,25 +47,25 @@ func (d *Draft) findAccount(id string) (*draftedAccount, *accountSlot) {
 	return ds.last, ds.lastSlot
 }
 
-// accountAndLimits returns an account with the changes in flight, and limits that the caller must not change.
-func (d *Draft) accountAndLimits(id string) (account, limits) {
-	switch a, slot := d.findAccount(id); {
+// withLimits returns an account with the changes in flight, and limits that the caller must not change.
+func (ds *draftedAccounts) withLimits(id string) (account, limits) {
+	switch a, slot := ds.find(id); {
 	case a != nil:
 		return a.account, a.limits
 	case slot != nil:
-		return slot.account, d.ledger.Funds.accounts.limits.of(&slot.account)
+		return slot.account, ds.applied.limits.of(&slot.account)
 	}
 	return account{}, nil
 }
 
 // change returns the draft's copy of an account, for one more change.
-func (d *Draft) change(id string) *draftedAccount {
-	a, slot := d.findAccount(id)
-	if ds := &d.accounts; a == nil {
+func (ds *draftedAccounts) change(id string) *draftedAccount {
+	a, slot := ds.find(id)
+	if a == nil {
 		a = ds.newCopy()
-		a.hash, a.name = d.ledger.hasher.hashMarket(id), append(a.room[:0], id...)
+		a.hash, a.name = ds.hasher.hashMarket(id), append(a.room[:0], id...)
 		if slot != nil {
-			a.account, a.limits = slot.account, append(a.limits, d.ledger.Funds.accounts.limits.of(&slot.account)...)
+			a.account, a.limits = slot.account, append(a.limits, ds.applied.limits.of(&slot.account)...)
 		}
 		ds.byName.Add(a.hash, a)
 		ds.last, ds.lastSlot = a, nil
@@ -82,12 +84,11 @@ func (ds *draftedAccounts) newCopy() (a *draftedAccount) {
 }
 
 // forgetChange is called when the ledger has applied one of an account's changes.
-func (d *Draft) forgetChange(id string) {
-	a, _ := d.findAccount(id)
+func (ds *draftedAccounts) forgetChange(id string) {
+	a, _ := ds.find(id)
 	if a.inFlight--; a.inFlight > 0 {
 		return
 	}
-	ds := &d.accounts
 	ds.byName.Remove(a.hash, a)
 	if ds.last = nil; len(ds.free) < maxFreeAccounts {
 		ds.free = append(ds.free, a)

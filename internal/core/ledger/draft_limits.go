@@ -85,10 +85,10 @@ func (g Guard) isExcluded(id string, a *account) bool {
 func (g Guard) TurnsOnClock(req *schema.Request) bool {
 	switch req.Op {
 	case schema.Deposit, schema.Debit:
-		_, ls := g.draft.accountAndLimits(req.Account)
+		_, ls := g.draft.accounts.withLimits(req.Account)
 		return ls.bound(req.Op) && !req.Resent
 	case schema.SetAccountLimit:
-		_, ls := g.draft.accountAndLimits(req.Account)
+		_, ls := g.draft.accounts.withLimits(req.Account)
 		return ls.raisedBy(req)
 	case schema.SetAccountStatus:
 		return req.Status == schema.Open && slices.ContainsFunc(g.draft.stopsOf(req.Account).List(), func(s schema.Stop) bool { return s.Until != 0 })
@@ -110,13 +110,13 @@ func (g Guard) NeedsCheckedClock(req *schema.Request, now schema.Micros) bool {
 	if req.Op != schema.Debit {
 		return g.TurnsOnClock(req)
 	}
-	a, ls := g.draft.accountAndLimits(req.Account)
+	a, ls := g.draft.accounts.withLimits(req.Account)
 	return ls.bound(schema.Debit) && (isLateInItsDay(max(now, a.time)) || !ls.leaveRoom(req.Sum()))
 }
 
 // LimitsBets reports whether any limit counts an account's debits.
 func (g Guard) LimitsBets(account string) bool {
-	_, ls := g.draft.accountAndLimits(account)
+	_, ls := g.draft.accounts.withLimits(account)
 	return ls.bound(schema.Debit)
 }
 

@@ -97,7 +97,7 @@ func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Mic
 	if stands == wanted && (!stands || newest.Amount == req.Amount) || !allowed() {
 		return false
 	}
-	a := d.change(req.Account)
+	a := d.accounts.change(req.Account)
 	rec := stored{Record: a.next(undoing, newest.Amount, now)}
 	if stands {
 		rec.refunds = a.limits.refunding(newest)

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/message"
@@ -42,9 +43,10 @@ type calls struct {
 	now     lease.Instant
 	inForce func() protocol.Version // See Config.Protocol.
 
-	queues    [call.Priorities]fairQueue[run] // Within each, tokens take turns.
-	group     callGroup
-	forwarder forwarder
+	queues     [call.Priorities]fairQueue[run] // Within each, tokens take turns.
+	group      callGroup
+	forwarder  forwarder
+	prefetcher keyed.Prefetcher
 
 	waiting     waiting
 	servedSince lease.Instant  // When the present owner began to take requests.
@@ -306,7 +308,7 @@ func (c *calls) answerer(entry uint64) ledger.Visitor {
 		return nil
 	}
 	return func(records []*schema.Record, packed []ledger.Packed, hashes []uint64) {
-		c.waiting.calls.PrefetchItems(hashes)
+		c.waiting.prefetch(&c.prefetcher, hashes)
 		for i, record := range records {
 			c.waiting.take(&record.Key, hashes[i], func(q *queued) {
 				c.noteWait(q)

@@ -215,6 +215,7 @@ func TestAnOwnerAnswersAPayoutWithoutWaitingForItsSettlement(t *testing.T) {
 
 	credit := recorded(schema.Accepted)
 	r.Answered(r.now, r.forSouth[0].Tag, &credit)
+	r.TakeCalls(r.now)
 	r.want("answers, with nothing more written", len(r.effects.Replies), 1)
 	r.want("its transfer is open", r.service.ledger.Funds.IsOpen(&paid.Key), true)
 }

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -189,11 +191,18 @@ func (p *payments) answerCredited(c *calls, transfers ...*ledger.Transfer) {
 	if p.crediting.open == 0 {
 		return
 	}
-	for _, t := range transfers {
-		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(q *queued) {
-			q.Credited = true
-			c.answer(q, p.records.Unpack(t.Packed), t.Packed, t.Entry)
-		})
+	for group := range slices.Chunk(transfers, ledger.GroupSize) {
+		hashes := make([]uint64, 0, ledger.GroupSize)
+		for _, t := range group {
+			hashes = append(hashes, t.Hash())
+		}
+		p.crediting.prefetch(&c.prefetcher, hashes)
+		for _, t := range group {
+			p.crediting.take(&t.Key, t.Hash(), func(q *queued) {
+				q.Credited = true
+				c.answer(q, p.records.Unpack(t.Packed), t.Packed, t.Entry)
+			})
+		}
 	}
 }
 

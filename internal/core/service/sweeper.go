@@ -29,11 +29,13 @@ const (
 type sweeper struct {
 	owner *Service
 
-	told   []fate            // The Settles of this turn.
-	later  fifo.Queue[chore] // In the order in which they fall due.
-	lanes  map[topology.ShardID]*lane
-	busy   []*lane // Those with chores that are due.
-	oldest chore   // Of those that have been asked about in vain.
+	told    []fate       // The Settles of this turn.
+	found   []foundChore // The errands of this turn that found their records.
+	records ledger.Unpacker
+	later   fifo.Queue[chore] // In the order in which they fall due.
+	lanes   map[topology.ShardID]*lane
+	busy    []*lane // Those with chores that are due.
+	oldest  chore   // Of those that have been asked about in vain.
 }
 
 // lane is the chores that wait for one shard. Each has bounds of its own, so that a shard
@@ -50,6 +52,11 @@ type lane struct {
 // fate is what became of a debit's bet.
 type fate struct {
 	debit schema.Key
+	heard schema.Verdict
+}
+
+type foundChore struct {
+	chore
 	heard schema.Verdict
 }
 
@@ -194,9 +201,7 @@ func (s *sweeper) onAnswer(c chore, a *call.Answer) {
 	}
 	c.lane.asked--
 	if a.Code == call.OK && s.mayClose() {
-		s.close(&c.Key, a.Record.Unpack().Verdict(a.Stamp))
-		s.owner.calls.payments.answerCredited(&s.owner.calls, c.Transfer)
-		c.done()
+		s.found = append(s.found, foundChore{c, s.records.Unpack(a.Record).Verdict(a.Stamp)})
 		return
 	}
 	if a.Why() == call.RetriesFirst {
@@ -232,6 +237,28 @@ func (s *sweeper) closeTold() {
 	s.told = s.told[:0]
 }
 
+// closeFound likewise closes the transfers that its own errands have found to be followed up.
+func (s *sweeper) closeFound() {
+	for group := range slices.Chunk(s.found, ledger.GroupSize) {
+		transfers := make([]*ledger.Transfer, 0, ledger.GroupSize)
+		for i := range group {
+			transfers = append(transfers, group[i].Transfer)
+		}
+		s.owner.ledger.Funds.PrefetchTransfers(&s.owner.calls.prefetcher, transfers)
+		for i := range group {
+			if c := &group[i]; s.mayClose() {
+				s.close(&c.Key, c.heard)
+				c.done()
+			} else {
+				s.putOff(c.chore)
+			}
+		}
+		s.owner.calls.payments.answerCredited(&s.owner.calls, transfers...)
+	}
+	clear(s.found)
+	s.found = s.found[:0]
+}
+
 // close refunds or settles a transfer, if it is open. It does so even while bets are refused: it frees money,
 // and there is only one for each record that was let in. The owner must be deciding.
 func (s *sweeper) close(key *schema.Key, heard schema.Verdict) {
@@ -257,7 +284,7 @@ func (s *sweeper) describe(st *replica.Status) {
 
 // backlog is zero once every transfer has closed.
 func (s *sweeper) backlog() int {
-	n := s.later.Len() + len(s.busy) + len(s.told)
+	n := s.later.Len() + len(s.busy) + len(s.told) + len(s.found)
 	for _, l := range s.lanes {
 		n += l.chores + l.asked + l.overdue + len(l.blamed)
 	}

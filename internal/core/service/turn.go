@@ -32,6 +32,7 @@ func (sv *Service) HasCalls() bool { return sv.calls.queued() > 0 && !sv.replica
 func (sv *Service) TakeCalls() (again bool) {
 	if sweeper := sv.sweeper; sweeper != nil {
 		sweeper.closeTold()
+		sweeper.closeFound()
 	}
 	calls := &sv.calls
 	if calls.timedBets.release(calls); sv.HasCalls() {
