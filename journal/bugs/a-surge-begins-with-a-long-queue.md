@@ -13,7 +13,7 @@ If the cluster decides 20,000 bets a second, those places alone are 400 ms of wo
 In part. [Tokens take turns at the owner](../places-and-turns.md), so another token does not wait behind the flood. A token's busy markets could take turns there too, but a forward does not say which they are.
 
 ## Test
-`TestTheStartOfASurgeMakesNoOtherMarketLate` is expected to fail.
+`TestTheStartOfASurgeMakesNoOtherMarketLateAtADisk` is expected to fail.
 
 ## Cost
 None.

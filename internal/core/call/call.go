@@ -36,6 +36,8 @@ type Class struct {
 	Timed    bool // It is a bet with a notAfter. Its owner must check its clock first.
 	Unpaid   bool // It is a funded bet that has yet to be debited.
 	Paid     bool // It is a bet that has been debited. To turn it away would leave its money held.
+	// Busy is set on the way, and follows from no request: its market has much of its token's writes, and so takes turns with the rest.
+	Busy bool
 }
 
 // Priority names one of a replica's queues.

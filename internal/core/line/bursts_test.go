@@ -70,3 +70,18 @@ func TestAFailoverInABurstOnBusyNodesLeavesNoLine(t *testing.T) {
 		wantAll(t, after, b.burst+ms)
 	})
 }
+
+// The new owner is known before it has caught up, so its first answers are late and the backlog passes for a flood.
+func TestTheBacklogOfALongOutageIsSoonGone(t *testing.T) {
+	m := newModel(0, 50*ms)
+	m.path = 95 * ms
+	c := m.run(1900*ms, bets(15_000).onOneMarket())
+	m.capacity = 400_000
+	began := m.now
+	for m.Usage().Waiting > 0 {
+		m.run(ms, c)
+	}
+	if took := m.now - began; took > 5*m.path {
+		t.Errorf("the line took %v to go", took)
+	}
+}

@@ -55,9 +55,9 @@ func (g *gate) forLine() int {
 	return min(g.waiting, g.longestLine()) / linePerPlace
 }
 
-// queueing returns how long the gate's writes may queue beyond it.
-func (g *gate) queueing() time.Duration {
-	if g.overloaded {
+// queueingIf returns how long writes may queue beyond the line.
+func queueingIf(overloaded bool) time.Duration {
+	if overloaded {
 		return leastQueueing
 	}
 	return mostQueueing

@@ -14,6 +14,8 @@ type supply struct {
 	Allowance int
 	// Room is for more writes at the shards that have a line. It goes by the fullest of them, less a margin, and may be negative.
 	Room int
+
+	overloaded []*gate
 }
 
 func supplyOf(gates []*gate) supply {
@@ -21,6 +23,9 @@ func supplyOf(gates []*gate) supply {
 	lines, least := 0, math.MaxInt
 	for _, g := range gates {
 		s.Allowance += 2*g.earned() + g.spares
+		if g.overloaded {
+			s.overloaded = append(s.overloaded, g)
+		}
 		if g.waiting > 0 {
 			lines, least = lines+1, min(least, g.room*3/4-g.waiting)
 		}
@@ -39,7 +44,27 @@ type Statement struct {
 // Statement returns a token's.
 func (l *Line) Statement(token uint16) Statement {
 	unanswered := l.unanswered[token]
-	return Statement{l.supply.Allowance, min(l.supply.Room, mostAllowed-unanswered), unanswered, l.silent}
+	return Statement{l.allowanceOf(token), min(l.supply.Room, mostAllowed-unanswered), unanswered, l.silent}
+}
+
+// allowanceOf is the node's, unless a market of the token's floods a shard that has no room for so much. A stream's credits all
+// end up there, since the others come back sooner. Each refusal would free one for the next, at half of the cost of a decision.
+func (l *Line) allowanceOf(token uint16) int {
+	// A client keeps half of its credits for its other markets, and they must be able to grow.
+	const perWriteElsewhere = 3
+	room, elsewhere := l.supply.Allowance, l.unanswered[token]
+	for _, g := range l.supply.overloaded {
+		for q := range g.queues {
+			switch {
+			case q.sender.token != token:
+			case q.market != 0 && q.spare.overloaded:
+				room, elsewhere = min(room, q.sent+q.room()*3/4), elsewhere-q.unanswered()
+			default:
+				elsewhere -= q.waiting
+			}
+		}
+	}
+	return min(max(room, perWriteElsewhere*elsewhere, leastUnproven), l.supply.Allowance)
 }
 
 // Grant returns the credits of one of so many streams of the token, which has so many writes unanswered.

@@ -17,6 +17,8 @@ const (
 	Longest = 2 * time.Second
 	// Patience is how long a write stays in the line if its shard slows down or stops after it has joined.
 	Patience = Longest * 3 / 2
+	// ClosingPatience takes its place once the node is stopping. It is enough for a burst that the shard can carry.
+	ClosingPatience = 200 * time.Millisecond
 	// pushback is when a refused write is asked back. By then a quarter of the line has gone.
 	pushback = Longest / 4
 	// tidyEvery is how often queues that are idle are looked for.
@@ -27,6 +29,7 @@ const (
 var (
 	overloaded = &call.Answer{Code: call.Overloaded, RetryAfter: pushback, Detail: "too many of this token's writes are waiting for this shard: send it again"}
 	ownerless  = &call.Answer{Code: call.Unavailable, RetryAfter: pushback / 4, Detail: call.WhyNoMoreCanWait}
+	stopping   = &call.Answer{Code: call.Unavailable, Detail: "this node is shutting down: send this to another"}
 )
 
 // Line holds the writes that have entered one node and have yet to be answered. Times count from any fixed moment.
@@ -43,6 +46,7 @@ type Line struct {
 	silent     []uint32
 	tidiedAt   time.Duration
 	now        time.Duration
+	closing    bool
 }
 
 // batch is the writes that left a queue in one slab.
@@ -83,10 +87,14 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 	if q.full() {
 		return g.refusal()
 	}
+	label.Busy = q.market != 0 && label.Priority == call.Ordinary
 	q.joining.For(label).Add(write)
 	q.add(1, 0)
 	return nil
 }
+
+// Close has the line give up on the writes that do not soon leave it, so that their clients can take them to another node.
+func (l *Line) Close() { l.closing = true }
 
 func (g *gate) refusal() *call.Answer {
 	if g.owner == 0 {
@@ -132,17 +140,21 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 
 // updateQueues dates the writes that have joined since the last Advance, and gives up on the oldest.
 func (l *Line) updateQueues(g *gate, giveUp func(*call.Slab, *call.Answer)) {
+	patience, why := Patience, g.refusal()
+	if l.closing {
+		patience, why = ClosingPatience, stopping
+	}
 	for q := range g.queues {
 		for slab := range q.joining.Drain {
 			q.slabs.Push(waitingSlab{slab, l.now})
 			q.usedAt = l.now
 			l.unanswered[slab.Token] += slab.Len()
 		}
-		for q.wait(l.now) > Patience {
+		for q.wait(l.now) > patience {
 			slab := q.slabs.Pop().Slab
 			q.add(-slab.Len(), 0)
 			l.unanswered[slab.Token] -= slab.Len()
-			giveUp(slab, g.refusal())
+			giveUp(slab, why)
 		}
 	}
 }
@@ -189,7 +201,7 @@ func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool)
 		// The retry of a decided key never reaches the owner, and so says nothing of its queue.
 		if g := from.gate; now-b.leftAt >= g.path/2 {
 			took := now - max(b.leftAt, g.ownedSince) // Nor does the wait for an owner.
-			g.answered(now, took, b.way+g.queueing(), final)
+			g.answered(now, took, b.way+queueingIf(g.overloaded), final)
 			from.spare.answered(now, g.horizon(), took-b.way, writes, final, from.floods(now))
 			g.overloaded = g.overloaded || from.spare.overloaded
 		}

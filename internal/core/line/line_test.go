@@ -180,7 +180,7 @@ func TestAShardThatStaysStoppedHoldsUpNoOther(t *testing.T) {
 
 func TestALongPathIsNotTakenForAQueue(t *testing.T) {
 	type slow struct{ path, bunch time.Duration }
-	each(t, []slow{{300 * ms, 0}, {1000 * ms, 0}, {400 * ms, 150 * ms}, {1400 * ms, 700 * ms}}, func(t *testing.T, s slow) {
+	each(t, []slow{{300 * ms, 0}, {1700 * ms, 0}, {400 * ms, 150 * ms}, {1900 * ms, 900 * ms}}, func(t *testing.T, s slow) {
 		m := newModel(100_000, usualPath)
 		m.run(time.Second, bets(5000))
 		m.path, m.bunch = s.path, s.bunch
@@ -201,12 +201,12 @@ func TestASmallLoadIsCarriedOverADelayThatNothingMeasures(t *testing.T) {
 
 func TestAStarvedNodeIsGivenNoMoreThanItAnswers(t *testing.T) {
 	m := newModel(0, usualPath)
-	for round := range 30 {
-		if round == 15 {
+	for round := range 40 {
+		if round == 20 {
 			m.longestBeyond = 0
 		}
 		m.capacity = 8000 * (round % 2)
-		m.run(400*ms, bets(20_000))
+		m.run(400*ms, bets(40_000))
 	}
 	if m.longestBeyond > time.Second {
 		t.Errorf("a write waited %v beyond the line", m.longestBeyond)
@@ -285,13 +285,21 @@ func TestStreamsShareTheirTokensAllowance(t *testing.T) {
 	}
 }
 
-// The owner takes one token's writes in order, so only the line parts its markets.
+// The line cannot yet tell a flood from a burst, so this takes the owner's turns.
 func TestTheStartOfASurgeMakesNoOtherMarketLate(t *testing.T) {
-	if knownissue.StillFails(t, "a-surge-begins-with-a-long-queue", "want 99% in time") {
-		return
+	wantOthersInTimeAsASurgeStarts(t, true)
+}
+
+func TestTheStartOfASurgeMakesNoOtherMarketLateAtADisk(t *testing.T) {
+	if !knownissue.StillFails(t, "a-surge-begins-with-a-long-queue", "want 99% in time") {
+		wantOthersInTimeAsASurgeStarts(t, false)
 	}
+}
+
+func wantOthersInTimeAsASurgeStarts(t *testing.T, atOwner bool) {
 	const capacity = 20_000
 	m := newModel(capacity, usualPath)
+	m.atOwner = atOwner
 	m.run(time.Second, bets(capacity/4), bets(capacity/4).onOneMarket())
 	others := m.run(time.Second, bets(capacity/4), bets(10*capacity).onOneMarket())
 	m.drain()
@@ -328,4 +336,27 @@ func TestAStreamThatKeepsToItsCreditsUsesTheLineAndIsSeldomRefused(t *testing.T)
 			t.Error(surge)
 		}
 	}
+}
+
+func TestAStreamIsGrantedNoMoreThanItsFloodedMarketHasRoomFor(t *testing.T) {
+	m := newModel(2000, usualPath)
+	surge := m.run(8*time.Second, bets(20_000).onOneMarket().with(keepingToCredits))
+	before := surge.refused + surge.expired
+	m.run(2*time.Second, surge)
+	if other := m.Statement(1).Allowance; surge.refused+surge.expired > before || surge.decided < 19_000 || other < 2*unproven {
+		t.Errorf("%v; another token is allowed %d", surge, other)
+	}
+}
+
+func TestALineThatClosesSoonAnswersAllThatWaits(t *testing.T) {
+	m := newModel(1000, usualPath)
+	c := m.run(time.Second, bets(30_000).onOneMarket())
+	m.Close()
+	if m.run(ClosingPatience+ms, bets(0)); m.Usage().Waiting > 0 || c.expired == 0 {
+		t.Errorf("%d still wait: %v", m.Usage().Waiting, c)
+	}
+	m.drain()
+	last := m.run(time.Second, bets(500))
+	m.drain()
+	wantAll(t, last, usualPath)
 }

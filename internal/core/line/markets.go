@@ -8,14 +8,14 @@ const (
 	leastLead, mostLead = 32, 1024
 )
 
-// markets finds the busy ones in fixed space, by Misra and Gries's count of frequent items.
-type markets [busyMarkets]struct {
+// Markets finds the busy ones in fixed space, by Misra and Gries's count of frequent items.
+type Markets [busyMarkets]struct {
 	hash uint64
 	lead int
 }
 
-// note takes a write, and returns its market's number from 1 if that is busy, and otherwise zero.
-func (m *markets) note(hash uint64) uint8 {
+// Note takes the hash of a write's market, and returns that market's number from 1 if it is busy, and otherwise zero.
+func (m *Markets) Note(hash uint64) uint8 {
 	free := -1
 	for i := range m {
 		switch known := &m[i]; {

@@ -33,10 +33,11 @@ type model struct {
 	capacity int           // Writes a second.
 	path     time.Duration // The true one. The line knows only what tell has said.
 	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
+	atOwner  bool          // The queue is an owner's own, so busy markets take turns too. At a disk or a link they do not.
 	stopped  []uint32      // The shards that have no owner.
 
-	queues                           [2]fifo.Queue[write] // By token.
-	served                           int
+	queues                           [4]fifo.Queue[write] // Two for each token.
+	served, turnOf                   int
 	onPath, onFarPath, onDisk, stuck fifo.Queue[write]
 	serial                           int
 	longestBeyond                    time.Duration // From the line to an answer.
@@ -46,6 +47,7 @@ type model struct {
 type write struct {
 	call.Ticket
 	slot       int
+	busy       bool
 	left, ends time.Duration
 }
 
@@ -159,7 +161,7 @@ func (m *model) offer(c *client) {
 	}
 	c.model = m
 	open := c.open()
-	if c.offered++; c.credits && open >= c.grant {
+	if c.offered++; c.credits && open >= max(c.grant, 1) {
 		c.heldBack++
 		return
 	}
@@ -183,7 +185,7 @@ func (m *model) turn() {
 	}
 	for _, slab := range m.Advance(m.now, nil, giveUp) {
 		for ref := range slab.All() {
-			w := write{Ticket: ref.Ticket(), slot: slab.Slot, left: m.now}
+			w := write{Ticket: ref.Ticket(), slot: slab.Slot, busy: slab.Busy && m.atOwner, left: m.now}
 			switch c := w.Caller.(*client); {
 			case c.retry:
 				reply(w, call.OK)
@@ -200,12 +202,12 @@ func (m *model) turn() {
 	for m.onDisk.Len() > 0 && m.now-m.onDisk.At(0).left >= time.Second {
 		reply(m.onDisk.Pop(), call.OK)
 	}
-	for _, queue := range []*fifo.Queue[write]{&m.stuck, &m.queues[0], &m.queues[1]} {
+	for _, queue := range []*fifo.Queue[write]{&m.stuck, &m.queues[0], &m.queues[1], &m.queues[2], &m.queues[3]} {
 		for queue.Len() > 0 && m.now-queue.At(0).left > holdFor {
 			reply(queue.Pop(), call.Unavailable)
 		}
 	}
-	for range min(m.inThisMillisecond(m.capacity), m.queues[0].Len()+m.queues[1].Len()) {
+	for range min(m.inThisMillisecond(m.capacity), m.queued()) {
 		w := m.nextQueue().Pop()
 		w.ends = m.now + m.path - m.bunch
 		m.onPath.Push(w)
@@ -232,23 +234,30 @@ func (m *model) turn() {
 func (m *model) dispatch(w write) {
 	if slices.Contains(m.stopped, uint32(w.slot)) {
 		m.stuck.Push(w)
+	} else if token := w.Caller.(*client).token; w.busy {
+		m.queues[2*token+1].Push(w)
 	} else {
-		m.queues[w.Caller.(*client).token].Push(w)
+		m.queues[2*token].Push(w)
 	}
 }
 
-func (m *model) nextQueue() *fifo.Queue[write] {
-	m.served++
-	first, second := &m.queues[0], &m.queues[1]
-	switch {
-	case first.Len() == 0:
-		return second
-	case second.Len() == 0:
-		return first
-	case m.served%2 == 0:
-		return &m.queues[m.served/2%2]
-	case second.At(0).left < first.At(0).left:
-		return second
+func (m *model) queued() (n int) {
+	for i := range m.queues {
+		n += m.queues[i].Len()
 	}
-	return first
+	return n
+}
+
+func (m *model) nextQueue() (oldest *fifo.Queue[write]) {
+	for m.served++; m.served%2 == 0; {
+		if m.turnOf++; m.queues[m.turnOf%len(m.queues)].Len() > 0 {
+			return &m.queues[m.turnOf%len(m.queues)]
+		}
+	}
+	for i := range m.queues {
+		if q := &m.queues[i]; q.Len() > 0 && (oldest == nil || q.At(0).left < oldest.At(0).left) {
+			oldest = q
+		}
+	}
+	return oldest
 }

@@ -45,7 +45,7 @@ func (c *count) unanswered() int { return c.waiting + c.sent }
 type sender struct {
 	count
 	token   uint16
-	markets markets
+	markets Markets
 	queues  []*queue
 }
 
@@ -55,7 +55,7 @@ type queue struct {
 	gate   *gate
 	sender *sender
 	kind   kind
-	market uint8 // See markets.note.
+	market uint8 // See Markets.Note.
 	spare  spare
 
 	joining call.Sorter // Those that have come since the last Advance.
@@ -107,7 +107,7 @@ func (g *gate) queueFor(token uint16, kind kind, marketHash uint64) *queue {
 		at, g.senders = len(g.senders), append(g.senders, &sender{token: token})
 	}
 	s := g.senders[at]
-	market := s.markets.note(marketHash)
+	market := s.markets.Note(marketHash)
 	for _, q := range s.queues {
 		if q.kind == kind && q.market == market {
 			return q
@@ -128,11 +128,14 @@ func (q *queue) take(most int) *call.Slab {
 	return head
 }
 
-// full reports whether the queue's next write must be refused. Tokens have equal parts of the room, and then each token's queues.
-func (q *queue) full() bool {
+// room returns how many writes may wait in the queue: what the others leave, or else its part. Tokens have equal parts, and then each token's queues.
+func (q *queue) room() int {
 	g := q.gate
-	return g.waiting >= g.room && q.waiting > g.room/len(g.senders)/len(q.sender.queues)
+	return max(g.room-(g.waiting-q.waiting), 1+g.room/len(g.senders)/len(q.sender.queues))
 }
+
+// full reports whether the queue's next write must be refused.
+func (q *queue) full() bool { return q.gate.waiting >= q.gate.room && q.waiting >= q.room() }
 
 // noteLines comes at the end of every Advance. It leaves a calm gate's queues alone, since each would be a cache miss.
 func (g *gate) noteLines(now time.Duration) {

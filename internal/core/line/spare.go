@@ -7,8 +7,6 @@ import "time"
 const (
 	sparePerAnswer = 2
 	spareLasts     = 2 * time.Second
-	// A write that has queued for less than promptWithin has met no overload.
-	promptWithin = 30 * time.Millisecond
 )
 
 // spare is what one queue may send beyond its share of the window. Each queue earns its own, so a flood cannot
@@ -19,8 +17,7 @@ type spare struct {
 	recent  places // Answers, which fade over a horizon.
 	fadedAt time.Duration
 
-	// overloaded is true from when late answers have used up the places of a flood, until the queue has had no line for a horizon. Only
-	// very quick answers bring them back meanwhile. Otherwise they would return each time that the queue dipped, and overfill it.
+	// overloaded is true from when late answers have used up the places of a flood, until the queue has had no line for a horizon.
 	overloaded bool
 	waitedAt   time.Duration
 }
@@ -34,12 +31,12 @@ func (s *spare) fade(now, horizon time.Duration) {
 func (s *spare) answered(now, horizon, queued time.Duration, writes, final int, floods bool) {
 	s.fade(now, horizon)
 	s.recent += placesOf(final)
-	switch {
+	switch allowed := queueingIf(s.overloaded); {
 	case queued > mostQueueing:
 		s.places = max(s.places-sparePerAnswer*placesOf(writes), 0)
 		s.overloaded = s.overloaded || floods && s.places == 0
-	case queued < promptWithin || !s.overloaded:
-		earned := (sparePerAnswer * placesOf(final)).times(mostQueueing-max(queued, 0), mostQueueing)
+	case queued < allowed:
+		earned := (sparePerAnswer * placesOf(final)).times(allowed-max(queued, 0), allowed)
 		s.places = max(s.places, min(s.places+earned, sparePerAnswer*s.recent))
 	}
 }

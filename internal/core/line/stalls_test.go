@@ -25,8 +25,6 @@ func (m *model) starve(random *rand.Rand, length time.Duration, c *client) {
 	}
 }
 
-func (m *model) queued() int { return m.queues[0].Len() + m.queues[1].Len() }
-
 func TestNoWriteWaitsLongInAnOverloadOnAStarvedCore(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
@@ -52,7 +50,7 @@ func TestAStarvedNodeIsBackToNormalOnceItsBacklogIsGone(t *testing.T) {
 		m.run(3*time.Second, bets(3000).onOneMarket())
 		after := m.run(5*time.Second, bets(3000).onOneMarket())
 		m.drain()
-		wantAll(t, after, usualPath+ms)
+		wantAll(t, after, usualPath)
 	}
 }
 
@@ -62,8 +60,10 @@ func TestAStallDuringAnOverloadLetsNoMoreThrough(t *testing.T) {
 	flood := m.run(2*time.Second, bets(300_000).onOneMarket())
 	before := m.Usage().Sent
 	m.capacity = 0
-	if m.run(holdFor-100*ms, flood); m.queued() > before*11/10 {
-		t.Errorf("it went from %d at the owner to %d", before, m.queued())
+	for stall := ms; stall <= 2*holdFor; stall += ms { // So also after the replica has given up on the first of them.
+		if m.run(ms, flood); m.queued() > before*11/10 {
+			t.Fatalf("in %v it went from %d at the owner to %d", stall, before, m.queued())
+		}
 	}
 }
 
@@ -74,17 +74,49 @@ func TestAFloodGetsNoFurtherWhileItsShardChangesOwners(t *testing.T) {
 	flood := m.run(100*ms, bets(500_000).onOneMarket())
 	before := m.Usage().Sent
 	m.stop(0)
-	if m.run(300*ms, flood); m.Usage().Sent > before*11/10 {
-		t.Errorf("%d had been sent before, and %d afterwards", before, m.Usage().Sent)
+	m.run(300*ms, flood)
+	m.stop()
+	others := m.run(100*ms, bets(1000), flood)
+	if m.Usage().Sent > before*11/10 || others.refused+others.expired > 0 {
+		t.Errorf("%d had been sent before, and %d afterwards; on other markets: %v", before, m.Usage().Sent, others)
 	}
 }
 
-// workOff offers a backlog that grows by so many writes a millisecond, as fast as credits allow, and returns what is left.
+// Nobody has said yet that the shard has no owner, and its replica goes on answering retries.
+func TestAStormOfRetriesDoesNotHideAFailover(t *testing.T) {
+	t.Parallel()
+	m := newModel(100_000, usualPath)
+	c, retries := bets(25_000).onOneMarket(), bets(1000).onOneMarket().with(func(c *client) { c.retry = true })
+	m.run(2*time.Second, c)
+	for _, spell := range []struct {
+		capacity int
+		length   time.Duration
+	}{{5000, 100 * ms}, {100_000, 300 * ms}, {0, 350 * ms}, {200_000, 350 * ms}} {
+		m.capacity = spell.capacity
+		m.run(spell.length, c, retries)
+	}
+	m.drain()
+	wantAll(t, c, 350*ms+usualPath+ms)
+	wantAll(t, retries, 0)
+}
+
+// leaveOverloaded takes away the loans and the spare places that a client's shard would have, as a flood does.
+func (m *model) leaveOverloaded(c *client) {
+	m.offer(c)
+	for _, g := range m.open {
+		g.overloaded = true
+		for q := range g.queues {
+			q.spare.overloaded, q.spare.waitedAt = true, m.now
+		}
+	}
+}
+
+// workOff offers a backlog that grows by so many writes a millisecond, as fast as credits allow up to most in each, and returns what is left.
 // What is refused or expires is offered again.
-func (m *model) workOff(length time.Duration, c *client, backlog, growth int) int {
+func (m *model) workOff(length time.Duration, c *client, backlog, growth, most int) int {
 	for range length / ms {
 		before := c.open() + c.decided
-		c.rate = 1000 * min(backlog+growth, 50)
+		c.rate = 1000 * min(backlog+growth, most)
 		m.run(ms, c)
 		backlog += growth - (c.open() + c.decided - before)
 	}
@@ -99,8 +131,9 @@ func TestNoKeyStaysLongInDoubtBehindASlowWitness(t *testing.T) {
 		for _, c := range []*client{bets(0), bets(0).with(resolves)} {
 			m := newModel(100_000, 2*sync)
 			m.bunch = sync
-			if left := m.workOff(10*time.Second, c.onOneMarket().with(keepingToCredits), 5000, 1); left > 0 {
-				t.Errorf("%d were left after 10 s", left)
+			m.leaveOverloaded(c.onOneMarket().with(keepingToCredits))
+			if left := m.workOff(10*time.Second, c, 5000, 1, 20); left+m.Usage().Waiting > 0 {
+				t.Errorf("after 10 s, %d were still held back, and %d in the line", left, m.Usage().Waiting)
 			}
 			later := client{rate: 1000, op: c.op, priority: c.priority, hot: true}
 			m.run(15*time.Second, &later)
@@ -115,9 +148,10 @@ func TestABacklogBehindASlowDiskIsWorkedOff(t *testing.T) {
 	each(t, slowSyncs, func(t *testing.T, sync time.Duration) {
 		m, c := newModel(100_000, usualPath), bets(0).onOneMarket().with(keepingToCredits)
 		m.path, m.bunch = 2*sync, sync
-		backlog := m.workOff(2*time.Second, c, 0, 5)
+		m.leaveOverloaded(c)
+		backlog := m.workOff(2*time.Second, c, 0, 5, 50)
 		m.tell(m.path)
-		if backlog = m.workOff(4*time.Second+40*sync, c, backlog, 5); backlog+m.Usage().Waiting > 0 {
+		if backlog = m.workOff(4*time.Second+40*sync, c, backlog, 5, 50); backlog+m.Usage().Waiting > 0 {
 			t.Errorf("%d are still held back, and %d in the line", backlog, m.Usage().Waiting)
 		}
 	})

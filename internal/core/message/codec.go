@@ -64,10 +64,11 @@ func ReadMessage(r *wire.Reader, classOf Classifier) Message {
 	kind := byte(r.UintUpTo(uint64(len(newBody) - 1)))
 	m.Body = newBody[kind]()
 	if forward, ok := m.Body.(*Forward); ok {
+		busy := 0
 		if kind == kindDatedForward {
-			forward.SentAt, forward.Serial = schema.Micros(r.Word()), r.Word()
+			forward.SentAt, forward.Serial, busy = schema.Micros(r.Word()), r.Word(), int(r.UintUpTo(MaxForward))
 		}
-		forward.read(r, classOf)
+		forward.read(r, classOf, busy)
 	} else {
 		m.Body.(plainBody).read(r)
 	}
@@ -237,25 +238,39 @@ func (m *Ack) read(r *wire.Reader) {
 }
 
 func (m *Forward) kind() byte {
-	if m.SentAt != 0 {
+	if m.SentAt != 0 || m.busy() > 0 {
 		return kindDatedForward
 	}
 	return kindForward
 }
 
+// busy counts the requests for busy markets. On the wire they come last.
+func (m *Forward) busy() (n int) {
+	for _, slab := range m.Slabs {
+		if slab.Busy {
+			n += slab.Len()
+		}
+	}
+	return n
+}
+
 func (m *Forward) append(b []byte) []byte {
-	if m.SentAt != 0 {
-		b = wire.Word(wire.Word(b, uint64(m.SentAt)), m.Serial)
+	if m.kind() == kindDatedForward {
+		b = wire.Uint(wire.Word(wire.Word(b, uint64(m.SentAt)), m.Serial), m.busy())
 	}
 	b = wire.Uint(wire.Uint(b, m.Applied), m.Len())
-	for _, slab := range m.Slabs {
-		b = append(b, slab.Encoded()...)
+	for _, busy := range [...]bool{false, true} {
+		for _, slab := range m.Slabs {
+			if slab.Busy == busy {
+				b = append(b, slab.Encoded()...)
+			}
+		}
 	}
 	return b
 }
 
 // read checks each request, and begins another slab wherever the label changes. The slabs alias the reader's bytes.
-func (m *Forward) read(r *wire.Reader, classOf Classifier) {
+func (m *Forward) read(r *wire.Reader, classOf Classifier, busy int) {
 	m.Applied = r.Uint()
 	starts := make([]uint32, 0, r.UintUpTo(MaxForward))
 	var label call.Label
@@ -267,12 +282,13 @@ func (m *Forward) read(r *wire.Reader, classOf Classifier) {
 		}
 		first = len(starts)
 	}
-	for range cap(starts) {
+	for i := range cap(starts) {
 		start := len(data) - r.Len()
 		if schema.ReadRequest(r, &req); r.Err() != nil {
 			return
 		}
-		if next := (call.Label{Bearer: req.Bearer, Class: classOf(&req)}); next != label {
+		next := call.Label{Bearer: req.Bearer, Class: classOf(&req)}
+		if next.Busy = i >= cap(starts)-busy; next != label {
 			endSlab(start)
 			label = next
 		}

@@ -161,7 +161,7 @@ const MaxForward = 1024
 
 // Forward passes requests to the owner. Their answers come back in the log.
 type Forward struct {
-	Slabs   []*call.Slab // They hold at most MaxForward requests between them. The wire has only the requests.
+	Slabs   []*call.Slab // They hold at most MaxForward requests between them. The wire has only the requests, and which are Busy.
 	Applied uint64       // The sender had applied this much, and found none of their keys.
 	// SentAt is the sender's wall clock, as it read it after it had all of the requests. It is zero if none has a notAfter.
 	SentAt schema.Micros

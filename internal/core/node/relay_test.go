@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -82,5 +83,36 @@ func TestASupervisedCallIsAnsweredOnceAndByTheTimeThatItWouldHaveExpired(t *test
 	due := lease.Instant(arrivedAt).Add(relayTimeout)
 	if got := fmt.Sprint(r.expiredAt(due), r.expiredAt(due+1), r.answered(n1, &calls[1].Ticket)); got != "[] [2] false" {
 		t.Errorf("what expires when it is due, what just after, and whether a late answer counts: %s", got)
+	}
+}
+
+func TestACallIsNotRepeatedWhileItsQueueIsComingUpToIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		answered uint64
+		copies   int
+	}{"behind a slow one": {100, 0}, "overtaken": {102, 2}, "beside another queue's": {103, 3}} {
+		r := relay{firstID: 100, outbox: newOutbox()}
+		r.send(s1, slabWith(7, 1, 2, 3), 1, 1)
+		r.send(s1, slabWith(8, 4), 1, 1)
+		copiesAt := func(now time.Duration) (n int) {
+			drain(t, r.outbox, Live)
+			r.expiredAt(lease.Instant(now))
+			for _, f := range drain(t, r.outbox, Live) {
+				for _, call := range f.Calls {
+					if call.Tag != 103 {
+						n++
+					}
+				}
+			}
+			return n
+		}
+		copiesAt(relayAgainAfter * 9 / 10)
+		r.answered(s1, &call.Ticket{Tag: c.answered})
+		if got := copiesAt(relayAgainAfter * 11 / 10); got != c.copies {
+			t.Errorf("%s: %d calls were repeated, want %d", name, got, c.copies)
+		}
+		if got := copiesAt(relayAgainAfter * 22 / 10); got < 2 || len(r.slow) > 0 {
+			t.Errorf("%s: once the queue had stopped, %d were repeated", name, got)
+		}
 	}
 }

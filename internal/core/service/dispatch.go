@@ -62,6 +62,8 @@ type forwarder struct {
 	count  int
 	timed  bool   // Some bet wants readings of the clocks.
 	serial uint64 // Of the last Forward that had one.
+
+	tellsBusy bool // The owner can read which markets are busy.
 }
 
 func (f *forwarder) sendWaiting(c *calls, owner topology.NodeID) {
@@ -72,7 +74,12 @@ func (f *forwarder) sendWaiting(c *calls, owner topology.NodeID) {
 }
 
 func (f *forwarder) add(c *calls, owner topology.NodeID, ref call.Ref) {
-	f.slabs.For(call.Label{Bearer: ref.Slab.Bearer, Class: ref.Slab.Class}).AddEncoded(ref.Encoded())
+	label := call.Label{Bearer: ref.Slab.Bearer, Class: ref.Slab.Class}
+	if f.count == 0 {
+		f.tellsBusy = speaks(c, message.DatedFrom)
+	}
+	label.Busy = label.Busy && f.tellsBusy
+	f.slabs.For(label).AddEncoded(ref.Encoded())
 	f.timed = f.timed || c.wantsReadings(ref.Slab)
 	if f.count++; f.count == message.MaxForward {
 		f.send(c, owner)

@@ -20,7 +20,8 @@ type fairQueue[T any] struct {
 
 type tokenQueue[T any] struct {
 	token uint64
-	idle  int // Calls of expire since it was last used.
+	busy  bool // See call.Class.
+	idle  int  // Calls of expire since it was last used.
 	count int
 	items fifo.Queue[inQueue[T]]
 }
@@ -36,14 +37,19 @@ const idleSweeps = 100
 
 // queueOf goes by the bearer, which is all that a forwarded call has. A shard's errand for a client may have only its token.
 func (f *fairQueue[T]) queueOf(bearer uint64, token uint16) *tokenQueue[T] {
+	return f.partOf(bearer, token, false)
+}
+
+// partOf is queueOf, but a token's busy markets have a queue of their own. At the start of a surge on one, its others need not wait behind it.
+func (f *fairQueue[T]) partOf(bearer uint64, token uint16, busy bool) *tokenQueue[T] {
 	name := cmp.Or(bearer, uint64(token))
 	for _, t := range f.tokens {
-		if t.token == name {
+		if t.token == name && t.busy == busy {
 			t.idle = 0
 			return t
 		}
 	}
-	t := &tokenQueue[T]{token: name}
+	t := &tokenQueue[T]{token: name, busy: busy}
 	f.tokens = append(f.tokens, t)
 	return t
 }

@@ -156,7 +156,7 @@ func (c *calls) submit(slab *call.Slab, from topology.NodeID, seen arrival) {
 
 func (c *calls) enqueue(r run) {
 	queue := &c.queues[r.slab.Priority]
-	own := queue.queueOf(r.slab.Bearer, r.slab.Token)
+	own := queue.partOf(r.slab.Bearer, r.slab.Token, r.slab.Busy)
 	if c.stands(own, r.slab.Class) {
 		c.turnAwayAll(&r)
 		return

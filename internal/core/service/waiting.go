@@ -42,15 +42,15 @@ func (w *waiting) add(q *queued, since lease.Instant, hash uint64) {
 }
 
 // overtaken reports whether most calls have been answered ahead of the oldest, and so have most of its own token's. The owner
-// takes each token's requests in order, so the oldest was lost on the way, and its wait is no sign of congestion.
+// takes each token's requests in order, but for those of busy markets, so the oldest was lost on the way, and its wait is no sign of congestion.
 func (w *waiting) overtaken() bool {
 	if 2*w.open >= w.calls.Len() {
 		return false
 	}
-	bearer, lead := w.oldest().Slab.Bearer, 0
+	first, lead := w.oldest().Slab, 0
 	for n := w.calls.Oldest(); n <= w.calls.Newest(); n++ {
 		switch c := w.calls.At(n); {
-		case c.Slab == nil || c.Slab.Bearer != bearer:
+		case c.Slab == nil || c.Slab.Bearer != first.Bearer || c.Slab.Busy != first.Busy:
 		case c.answered:
 			lead++
 		default:
