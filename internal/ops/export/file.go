@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"golang.org/x/sync/errgroup"
 )
 
 // file is a sink that keeps a bookmark beside its outputs. A write is announced in the bookmark, appended
@@ -167,24 +168,30 @@ func (f *file) announce(texts [][]byte) (err error) {
 		} else if len(texts[i]) > 0 {
 			*p.at, err = p.create()
 		}
+		if err == nil {
+			err = p.at.announce(texts[i])
+		}
 		if err != nil {
 			return err
 		}
-		p.at.announce(texts[i])
 	}
 	return f.save(next)
 }
 
 // add makes the write that has been announced.
-func (f *file) add(texts [][]byte, cursor string) (err error) {
+func (f *file) add(texts [][]byte, cursor string) error {
 	next := f.bookmark
+	var writes errgroup.Group
 	for i, p := range f.parts(&next) {
-		if len(texts[i]) == 0 {
-			continue
+		if len(texts[i]) > 0 {
+			writes.Go(func() (err error) {
+				*p.at, err = p.add(*p.at, texts[i])
+				return err
+			})
 		}
-		if *p.at, err = p.add(*p.at, texts[i]); err != nil {
-			return err
-		}
+	}
+	if err := writes.Wait(); err != nil {
+		return err
 	}
 	next.Cursor, next.HaltBytes = cursor, next.Halts.Bytes
 	return f.save(next)

@@ -251,3 +251,19 @@ func TestACSVFileWithNoColumnForKindsStopsAtACancelAndANewOneCarriesOn(t *testin
 		t.Error("a file that has begun took another cursor")
 	}
 }
+
+func TestALongWriteIsKnownAgainFromItsAnnouncement(t *testing.T) {
+	text := []byte(strings.Repeat(asCSV, 3<<20/len(asCSV)))
+	var at extent
+	must(t, at.announce(text))
+	out, err := os.Create(filepath.Join(t.TempDir(), "records"))
+	must(t, err)
+	defer out.Close()
+	for _, last := range []byte{text[len(text)-1], '!'} {
+		_, err = out.WriteAt(append(text[:len(text)-1:len(text)-1], last), 0)
+		must(t, err)
+		if own, err := at.wrote(out, int64(len(text))); err != nil || own != (last != '!') {
+			t.Errorf("with %q at the end: %v, %v", last, own, err)
+		}
+	}
+}

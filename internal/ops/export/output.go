@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -36,10 +37,20 @@ type extent struct {
 }
 
 // announce says that text is about to be written.
-func (e *extent) announce(text []byte) {
-	if e.Writing, e.Text = int64(len(text)), ""; len(text) > 0 {
-		e.Text = base64.StdEncoding.EncodeToString(s2.Encode(nil, text))
+func (e *extent) announce(text []byte) error {
+	if e.Writing, e.Text = int64(len(text)), ""; len(text) == 0 {
+		return nil
 	}
+	const bytesPerTask = 1 << 20
+	blocks := slices.Collect(slices.Chunk(text, bytesPerTask))
+	var tasks sync.WaitGroup
+	for i := range blocks {
+		tasks.Go(func() { blocks[i] = s2.Encode(nil, blocks[i]) })
+	}
+	tasks.Wait()
+	whole, err := s2.ConcatBlocks(nil, blocks...)
+	e.Text = base64.StdEncoding.EncodeToString(whole)
+	return err
 }
 
 // wrote reports whether all that follows Bytes, in a file of this size, is from the write that was announced.

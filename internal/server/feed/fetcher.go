@@ -69,7 +69,11 @@ func NewFetcher(ctx context.Context, n Node, firstID uint64) *Fetcher {
 // Publish passes on what the node's replicas have released. Call it after each turn, before the next. It never waits for a reader.
 func (f *Fetcher) Publish(replica func(topology.ShardID) Replica) {
 	f.publisher.publish(replica, f.tell)
+	f.reader.lull.note(f.node.Status(), time.Now)
 }
+
+// Idle reports whether the node's logs have lately stood still, so that readers need leave no room for bets.
+func (f *Fetcher) Idle() bool { return f.reader.lull.idle.Load() }
 
 func (f *Fetcher) watch(at topology.NodeID, shards []topology.ShardID) {
 	if at == f.node.Status().Node {

@@ -2,8 +2,10 @@ package feed
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
@@ -19,7 +21,7 @@ const (
 	maxExcerptBytes = 1 << 20
 	// restPerRead is how many times as long as it read the node then rests, for all
 	// of its readers together. Reads take longer when the disk or the cores are
-	// busy, so that is when the feed gets less of them.
+	// busy, so that is when the feed gets less of them. An idle node does not rest.
 	restPerRead = 3
 	// restCredit is how much rest may be owed before it is taken. It lets a reader
 	// that has caught up make its small reads without waiting.
@@ -31,6 +33,7 @@ const (
 // are read from the disk.
 type reader struct {
 	node Node
+	lull lull
 	// Reads of a store take turns apart, so that one which hangs holds up no reader of recent records.
 	turn, storeTurn turn
 }
@@ -70,29 +73,44 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 			excerpts[i] = placed(logOf(wants[i].Shard), ends[i])
 		}
 	}
+	rest, threads := restPerRead, 1
+	if r.lull.idle.Load() {
+		rest, threads = 0, (runtime.GOMAXPROCS(0)+1)/2
+	}
+	err := r.turn.take(ctx, rest, func() { inParallel(len(wants), threads, func(i int) { answer(i, r.node.Log) }) })
 	var archived []int
-	err := r.turn.take(ctx, func() {
-		for i := range wants {
-			if answer(i, r.node.Log); excerpts[i].archived {
-				archived = append(archived, i)
-			}
+	for i := range excerpts {
+		if excerpts[i].archived {
+			archived = append(archived, i)
 		}
-	})
+	}
 	if err != nil {
 		return unanswered(len(wants), status.Node.String()+" is busy with other readers")
 	} else if len(archived) == 0 {
 		return excerpts
 	}
-	_ = r.storeTurn.take(ctx, func() { // If its turn never comes, each keeps its Problem.
-		var reads sync.WaitGroup
-		for _, i := range archived {
-			reads.Go(func() {
-				answer(i, func(id topology.ShardID) shardlog.Log { return shardlog.WithStores(r.node.Log(id)) })
-			})
-		}
-		reads.Wait()
+	_ = r.storeTurn.take(ctx, restPerRead, func() { // If its turn never comes, each keeps its Problem.
+		inParallel(len(archived), len(archived), func(i int) {
+			answer(archived[i], func(id topology.ShardID) shardlog.Log { return shardlog.WithStores(r.node.Log(id)) })
+		})
 	})
 	return excerpts
+}
+
+// inParallel makes n calls on some goroutines, of which the caller's is one.
+func inParallel(n, goroutines int, do func(i int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1) - 1; int(i) < n; i = next.Add(1) - 1 {
+			do(int(i))
+		}
+	}
+	var others sync.WaitGroup
+	for range min(n, goroutines) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
 }
 
 // placed goes back over the entries that a stream would withhold, so that any later backup has the place.
@@ -148,8 +166,8 @@ type horizon struct {
 // Answer implements call.Caller.
 func (h horizons) Answer(tag uint64, a *call.Answer) { h <- horizon{tag, a.Reading} }
 
-// take runs read once the reads before it, and the rest that they owe, are over.
-func (t turn) take(ctx context.Context, read func()) error {
+// take runs read once the reads before it, and the rest that they owe, are over. It owes so many times as long as it takes.
+func (t turn) take(ctx context.Context, rest int, read func()) error {
 	var restedAt time.Time
 	select {
 	case restedAt = <-t:
@@ -165,6 +183,6 @@ func (t turn) take(ctx context.Context, read func()) error {
 		restedAt = began
 	}
 	// One read that hung must not keep the feed out for long after the disk is back.
-	restedAt = restedAt.Add(min((1+restPerRead)*time.Since(began), fetchTimeout/2))
+	restedAt = restedAt.Add(min(time.Duration(1+rest)*time.Since(began), fetchTimeout/2))
 	return nil
 }

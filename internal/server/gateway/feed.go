@@ -23,6 +23,8 @@ const (
 	// feedRecordsPerSecond bounds what a node encodes for all of its readers that are catching up.
 	// They would otherwise take a core or more from bets.
 	feedRecordsPerSecond = 400_000
+	// idleSpeedUp multiplies that on a node that has no bets.
+	idleSpeedUp = 8
 	// tailRecordsPerSecond is the same for those that have caught up, so that they never wait behind the others.
 	tailRecordsPerSecond = 800_000
 	// plainLinger is for a request with none of the fields that came with pushing. Its reader was promised this long
@@ -79,6 +81,8 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 		limiter := s.feedLimiter
 		if stream.CaughtUp() {
 			limiter = s.tailLimiter
+		} else if s.idle != nil && s.idle() {
+			cost /= idleSpeedUp
 		}
 		if err := reader.feedTurns.pay(ctx, limiter, min(cost, feedBurst)); err != nil {
 			return err
