@@ -167,7 +167,7 @@ func (t *task) begin() error {
 func (t *task) layout() volume.Layout {
 	s := t.shelf
 	room := s.Space()
-	room.Free -= s.Tuning.VolumeBytes / 4 * int64(len(s.log.Shards())) // The most that all of its pieces could then add.
+	room.Free -= s.Tuning.VolumeBytes / 2 * int64(len(s.log.Shards())) // What compressing all of its pieces could save.
 	if t.name.Whole || room.Size != 0 && room.NearlyFull() {
 		return volume.Sliced
 	}

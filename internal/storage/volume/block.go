@@ -34,23 +34,18 @@ const minSavedBytes = 24
 
 // Each coder is used by one caller at a time, and so starts no goroutine.
 var (
-	encoders      = encodersWith(zstd.WithAllLitEntropyCompression(true))
-	quickEncoders = encodersWith(zstd.WithNoEntropyCompression(true))
-	decoders      = sync.Pool{New: func() any {
+	encoders = sync.Pool{New: func() any {
+		e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
+		invariant.Must(err)
+		return e
+	}}
+	decoders = sync.Pool{New: func() any {
 		d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockBytes))
 		invariant.Must(err)
 		return &decoder{zstd: d}
 	}}
 )
-
-func encodersWith(entropy zstd.EOption) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), entropy,
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
-		invariant.Must(err)
-		return e
-	}}
-}
 
 // blockBuilder gathers the entries of one block.
 type blockBuilder struct {
@@ -90,10 +85,6 @@ func (b *blockBuilder) add(prev shardlog.Place, e shardlog.Entry) {
 
 // finish appends the block, and begins the next.
 func (b *blockBuilder) finish(block []byte) []byte {
-	encoders := encoders
-	if b.quick {
-		encoders = quickEncoders
-	}
 	encoder := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
 	if block = appendPlace(block, b.prev); len(b.cuts) > 0 && len(b.columns[verbatim]) == 0 {
@@ -109,7 +100,7 @@ func (b *blockBuilder) finish(block []byte) []byte {
 func (b *blockBuilder) appendWhole(block []byte, encoder *zstd.Encoder) []byte {
 	for i, column := range b.columns {
 		compressed := false
-		if len(column) > 2*minSavedBytes {
+		if !b.quick && len(column) > 2*minSavedBytes {
 			if b.frames[i] = encoder.EncodeAll(column, b.frames[i][:0]); len(b.frames[i])+minSavedBytes <= len(column) {
 				column, compressed = b.frames[i], true
 			}

@@ -32,12 +32,9 @@ const (
 
 // sliceBytesOf returns the size of the slices into which a body is cut, or zero if it is not.
 func (w *Writer) sliceBytesOf(body int) int {
-	wanted := max(w.BlockBytes, 1)
-	switch w.Layout {
-	case Smallest:
+	wanted := [...]int{Sliced: 2 * w.BlockBytes, Quick: w.BlockBytes / 2}[w.Layout]
+	if wanted == 0 {
 		return 0
-	case Sliced:
-		wanted *= 2
 	}
 	if count := (body + wanted/2) / wanted; count > 1 {
 		return body/count + 1
@@ -84,19 +81,13 @@ func (b *blockBuilder) appendSliced(block []byte, encoder *zstd.Encoder) []byte 
 	b.endSlice()
 	sizes := make([][columnCount]int, len(b.cuts))
 	var compressed [columnCount]bool
-	for i, column := range b.columns {
-		if i == heads {
+	for i := heads + 1; i < columnCount; i++ {
+		if compressed[i] = !b.quick && b.compressSlices(i, encoder, sizes); compressed[i] {
 			continue
 		}
-		frames, start := b.frames[i][:0], 0
+		start := 0
 		for n, c := range b.cuts {
-			before := len(frames)
-			frames = encoder.EncodeAll(column[start:c.ends[i]], frames)
-			sizes[n][i], start = len(frames)-before, c.ends[i]
-		}
-		b.frames[i], compressed[i] = frames, len(frames)+len(b.cuts)*minSavedBytes <= len(column)
-		for n, start := 0, 0; n < len(b.cuts) && !compressed[i]; n++ {
-			sizes[n][i], start = b.cuts[n].ends[i]-start, b.cuts[n].ends[i]
+			sizes[n][i], start = c.ends[i]-start, c.ends[i]
 		}
 	}
 	b.frames[verbatim], compressed[verbatim] = b.appendList(b.frames[verbatim][:0], sizes), true
@@ -107,6 +98,18 @@ func (b *blockBuilder) appendSliced(block []byte, encoder *zstd.Encoder) []byte 
 		block = appendColumn(block, column, compressed[i])
 	}
 	return block
+}
+
+// compressSlices makes the frames of a column and notes their sizes. It reports whether they gain enough.
+func (b *blockBuilder) compressSlices(i int, encoder *zstd.Encoder, sizes [][columnCount]int) bool {
+	frames, start := b.frames[i][:0], 0
+	for n, c := range b.cuts {
+		before := len(frames)
+		frames = encoder.EncodeAll(b.columns[i][start:c.ends[i]], frames)
+		sizes[n][i], start = len(frames)-before, c.ends[i]
+	}
+	b.frames[i] = frames
+	return len(frames)+len(b.cuts)*minSavedBytes <= len(b.columns[i])
 }
 
 func (b *blockBuilder) appendList(frame []byte, sizes [][columnCount]int) []byte {

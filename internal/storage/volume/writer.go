@@ -30,7 +30,7 @@ const (
 	Smallest Layout = iota
 	// Sliced bounds a Pick, however large its entry: see slices.go. A hot market's entries take about 7% more.
 	Sliced
-	// Quick also does without entropy coding, whose tables are most of what is left of a Pick. It takes a third more again.
+	// Quick has smaller slices, and compresses nothing: zstd's tables are most of what is left of a Pick. It takes half as much again.
 	Quick
 )
 
@@ -89,7 +89,7 @@ func (w *Writer) Add(e shardlog.Entry) error {
 	if w.buckets != nil {
 		w.blockKeys.add(e, widest, w.blockRefs.count())
 	}
-	if w.block.bytes >= w.BlockBytes {
+	if w.block.bytes >= w.BlockBytes || sliceBytes > 0 {
 		w.endBlock()
 	}
 	return w.err
