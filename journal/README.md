@@ -125,6 +125,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
+- [Old keys, and tables that grow at once](old-keys-and-growing-tables.md): the cliff in a long burst, and what a rebuild's donors really spent.
 - [What bets leave over](what-bets-leave-over.md): catching up in a burst, a bounded turn, and a loss just after a cut.
 - [Catching up at the peak](catching-up.md): a refused append passed for a queue, and a throttled one held a single read.
 - [When a cut heals](when-a-cut-heals.md): stale bets arrive all at once, and each costs a read of the log.

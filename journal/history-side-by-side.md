@@ -1,7 +1,7 @@
 # History, side by side
 
 **Stands.** `verify`, `restore` and `books check` read a backup's shards side by side, with two goroutines for each. `backup` compresses them so, and `export` shares its JSON among the cores.
-On 4 million records the first three are six to seven times as fast. `backup` gains a third and `export` doubles, since a node gives its readers only so much.
+On 4 million records the first three are six to seven times as fast. `backup` gains a third and `export` doubles, since a node gives its readers only so much. [An idle node gives more](#an-idle-node).
 The price is twice the memory, and up to two thirds more CPU.
 
 ## The figures
@@ -32,6 +32,19 @@ Half of an export's CPU was reflection over the entries of statements, which now
 - **One hot shard** gets two cores, however many there are.
 - **Stores, and several copies together,** are still read one shard after another. Each shard would hold a volume of 256 MiB.
 
+## An idle node
+
+A node whose logs have stood still for a second now reads its shards side by side and does not rest, and its readers get eight times the rate. `export` also compresses its announcement on several cores, and syncs its files together.
+These were timed only together, in the same way as above.
+
+| | 0.4 million records: `f1015449` | Now | 4 million: `f1015449` | Now |
+| --- | --- | --- | --- | --- |
+| First `backup` | 0.63 (0.59 to 0.64) | 0.39 (0.37 to 0.41) | 9.3 (5.2 to 10.4) | 1.70 (1.69 to 1.77) |
+| `export` to a file | 2.5 (2.5 to 2.6) | 0.82 (0.82 to 0.84) | 19.7 (19.5 to 21.6) | 4.7 (4.7 to 5.0) |
+
+So at the larger size `export` is 4.2 times as fast, and `backup` 3 to 5.5 times, as the old build's time varies. A cluster that takes bets gains next to nothing.
+One goroutine in the node encodes a feed, one in the command decodes it, and one writes it, each for about a microsecond a record.
+
 ## When to decide again
 
-If a first backup or export of years must be quicker. A node that takes no bets could then lift both limits, or a reader could draw on several nodes at once.
+If a first backup or export of years must be quicker while bets go on. A reader could then draw on several nodes at once.

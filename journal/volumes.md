@@ -1,6 +1,6 @@
 # Volumes: how old entries leave the log
 
-**This stands.** Each replica packs its committed entries into compressed files of one shard, below `shard.Log`, and frees their segments. A volume ends where a rule on the entries says.
+**This stands,** but [pieces are no longer compressed, and large entries are sliced](old-keys-and-growing-tables.md). Each replica packs its committed entries into compressed files of one shard, below `shard.Log`, and frees their segments. A volume ends where a rule on the entries says.
 What settled it: a copy takes 44.8 bytes a bet at 18 million bets, where `ccb1f64` takes 72.8 at 6 million.
 Its price: an old entry costs about 35 µs to read, and each replica spends about 2 µs on each record in packing it twice.
 
