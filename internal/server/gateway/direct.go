@@ -72,8 +72,7 @@ func (s session) Offer(head *h2.Head, reply h2.Reply) h2.Call {
 
 // Start implements h2.Call.
 func (d *directCall) Start(body []byte) bool {
-	message := d.method.newMessage()
-	if !d.plain.format.read(body, message) || d.method.decode(&d.request, message) != nil || d.request.Limit > maxDirectRecords {
+	if !d.method.read(&d.request, d.plain.format, body) || d.request.Limit > maxDirectRecords {
 		return false
 	}
 	d.waiter = waiter{exchange: &d.exchange, answers: d.answer[:], done: d.answered}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -83,18 +84,27 @@ var singles = map[string]*single{
 
 // single is all that differs between those methods.
 type single struct {
-	op         schema.Op
-	newMessage func() any
-	decode     func(r *schema.Request, message any) error
-	encode     func(*call.Answer) any
+	op     schema.Op
+	read   func(r *schema.Request, f *format, body []byte) bool // Whether that is one valid message.
+	decode func(r *schema.Request, message any) error
+	encode func(*call.Answer) any
 }
 
 func singleOf[Req, Res any](op schema.Op, decode func(*schema.Request, *Req) error, encode func(*call.Answer) *Res) *single {
+	messages := sync.Pool{New: func() any { return new(Req) }}
 	return &single{
-		op:         op,
-		newMessage: func() any { return new(Req) },
-		decode:     func(r *schema.Request, message any) error { return decode(r, message.(*Req)) },
-		encode:     func(a *call.Answer) any { return encode(a) },
+		op: op,
+		read: func(r *schema.Request, f *format, body []byte) bool {
+			message := messages.Get().(*Req)
+			reusable := convert.Reuse(message)
+			ok := f.read(body, reusable) && decode(r, message) == nil
+			reusable.Release()
+			*message = *new(Req)
+			messages.Put(message)
+			return ok
+		},
+		decode: func(r *schema.Request, message any) error { return decode(r, message.(*Req)) },
+		encode: func(a *call.Answer) any { return encode(a) },
 	}
 }
 

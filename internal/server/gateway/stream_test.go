@@ -237,7 +237,7 @@ func TestAMessageOfTheLongestErrorsFitsStockClients(t *testing.T) {
 	long := strings.Repeat("x", 1000)
 	worst := refusal(&call.Call{Request: schema.Request{Key: schema.Key{Market: long, Account: long, RequestID: long}}}, undecided(14, long, time.Hour))
 	worst.tag = 1 << 63
-	encode := betBatches{}.newEncoder()
+	encode := func(r *reply) convert.Generated { return betBatches{}.encode(new(answerRoom), r) }
 	message, err := convert.BinaryCodec{}.Marshal(&convert.Answers{Len: recordsPerMessage, At: func(int) convert.Generated { return encode(&worst) }})
 	if err != nil || len(message) > 4<<20 {
 		t.Errorf("the message has %d bytes, and the error %v", len(message), err)

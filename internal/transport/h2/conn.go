@@ -41,18 +41,20 @@ type conn struct {
 	ended   chan struct{}
 
 	// Only the reader uses these.
-	in      *bufio.Reader
-	framer  *http2.Framer // Its writing half is guarded by mu.
-	unpaid  int           // Frames since the last turn.
-	decoder *hpack.Decoder
-	block   headerBlock
-	repeats repeats
-	arrival arrival
-	acked   bool // The client has acknowledged our settings.
+	in       *bufio.Reader
+	framer   *http2.Framer // Its writing half is guarded by mu.
+	unpaid   int           // Frames since the last turn.
+	decoder  *hpack.Decoder
+	block    headerBlock
+	repeats  repeats
+	repeated http2.HeadersFrame // For readRepeat.
+	arrival  arrival
+	acked    bool // The client has acknowledged our settings.
 
 	mu           sync.Mutex
 	streams      map[uint32]*stream // Those that are open or half closed.
 	lastStream   uint32             // The highest that the client has begun.
+	newest       *stream            // The last to have been opened, until it closes. Its body usually comes next.
 	skipped      gap
 	endedStreams endedStreams
 	calls        int // Streams that have a Call.
@@ -137,6 +139,9 @@ func (c *conn) readFrame() (http2.Frame, error) {
 }
 
 func (c *conn) readHeaders(header http2.FrameHeader) (http2.Frame, error) {
+	if block := c.readRepeat(header); block != nil {
+		return block, nil
+	}
 	c.arrival.open = true
 	defer c.endArrival()
 	first, err := c.framer.ReadFrameForHeader(header)

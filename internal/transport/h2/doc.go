@@ -1,5 +1,5 @@
 // Package h2 serves HTTP/2 (RFC 9113) on connections that are handed to it. x/net's Framer and hpack parse
-// every byte. This package keeps the state: streams, flow control, time limits and shutdown.
+// every byte, but for a head that they have parsed before. This package keeps the state: streams, flow control, time limits and shutdown.
 //
 // It exists because net/http spends a goroutine, several hand-offs and two or three writes on each request.
 // Here a connection has one reader and one writer, and a small request may be a Call, which needs no other

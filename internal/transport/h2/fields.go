@@ -28,8 +28,8 @@ func (e *fieldEncoder) init() { e.library = hpack.NewEncoder(&e.encoded) }
 
 func (e *fieldEncoder) write(field Field) error {
 	for i := range e.indexed {
-		if e.indexed[i].Field == field {
-			return e.encoded.WriteByte(e.indexed[i].code)
+		if known := &e.indexed[i]; len(known.Value) == len(field.Value) && known.Field == field {
+			return e.encoded.WriteByte(known.code)
 		}
 	}
 	before := e.encoded.Len()

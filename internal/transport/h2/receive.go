@@ -70,7 +70,7 @@ func (c *conn) receive(frame http2.Frame) error {
 
 func (c *conn) receiveHeaders(f *headerBlock) error {
 	switch id := f.StreamID; {
-	case c.streams[id] != nil:
+	case id <= c.lastStream && c.streams[id] != nil:
 		return c.streams[id].receiveTrailers(f)
 	case id%2 == 0, c.skipped.has(id):
 		return errProtocol
@@ -104,7 +104,7 @@ func (c *conn) begin(f *headerBlock) {
 
 	st := spareStreams.Get().(*stream)
 	*st = stream{conn: c, id: id, since: c.heardAt, inflow: inflow{room: c.limits.Window}}
-	c.streams[id] = st
+	c.streams[id], c.newest = st, st
 	switch {
 	case f.invalid, f.HasPriority() && f.Priority.StreamDep == id, !c.parseHead(f, &st.head):
 		st.refuseMalformed()
@@ -150,7 +150,10 @@ func (st *stream) receiveTrailers(f *headerBlock) error {
 
 func (c *conn) receiveData(f *http2.DataFrame) error {
 	id, size, data := f.StreamID, int(f.Length), f.Data()
-	st := c.streams[id]
+	st := c.newest
+	if st == nil || st.id != id {
+		st = c.streams[id]
+	}
 	switch {
 	case c.neverBegun(id):
 		return errProtocol

@@ -1,6 +1,10 @@
 package h2
 
-import "slices"
+import (
+	"slices"
+
+	"golang.org/x/net/http2"
+)
 
 // repeats remembers the heads that a client keeps sending, so that they are decoded and checked only once.
 //
@@ -35,6 +39,24 @@ func (r *repeats) find(block []byte) *repeat {
 		}
 	}
 	return nil
+}
+
+// readRepeat takes a frame that has arrived whole, and is nothing but a known block. For any other it returns nil, and reads nothing.
+// The Framer would make a new frame for each, and has nothing left to check: such a frame has no padding and no priority.
+func (c *conn) readRepeat(header http2.FrameHeader) *headerBlock {
+	if header.Flags != http2.FlagHeadersEndHeaders || header.StreamID == 0 || int(header.Length) > c.in.Buffered() {
+		return nil
+	}
+	fragment, _ := c.in.Peek(int(header.Length))
+	known := c.repeats.find(fragment)
+	if known == nil {
+		return nil
+	}
+	_, _ = c.in.Discard(len(fragment))
+	c.repeated.FrameHeader = header
+	c.block = headerBlock{repeats: known}
+	c.block.HeadersFrame, c.block.Fields = &c.repeated, known.fields
+	return &c.block
 }
 
 // add takes a block that was found to be a well-formed request, and gives its head a note.

@@ -125,7 +125,9 @@ func (st *stream) dropBody(why error) {
 
 func (st *stream) close(why error) {
 	c := st.conn
-	delete(c.streams, st.id)
+	if delete(c.streams, st.id); c.newest == st {
+		c.newest = nil
+	}
 	c.endedStreams.add(st.id)
 	st.closed = why
 	st.unstall()

@@ -3,6 +3,7 @@ package socket
 import (
 	"cmp"
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -32,8 +33,13 @@ type polledConn struct {
 type direction struct {
 	turn     sync.Mutex
 	changed  chan struct{}
-	deadline atomic.Pointer[time.Time]
+	waiting  atomic.Bool
+	deadline atomic.Int64 // The time from origin, or else noDeadline. It is set for every write, so it must make no garbage.
 }
+
+const noDeadline = math.MaxInt64
+
+var origin = time.Now()
 
 func newPolledConn(p *Poller, fd int, like net.Conn) *polledConn {
 	c := &polledConn{poller: p, fd: fd, local: like.LocalAddr(), remote: like.RemoteAddr()}
@@ -118,7 +124,7 @@ func (c *polledConn) usable(d *direction) error {
 	if c.closed.Load() {
 		return net.ErrClosed
 	}
-	if deadline := d.deadline.Load(); !deadline.IsZero() && time.Until(*deadline) <= 0 {
+	if left, limited := d.timeLeft(); limited && left <= 0 {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -173,9 +179,23 @@ func (c *polledConn) SetDeadline(t time.Time) error {
 }
 
 func (d *direction) setDeadline(t time.Time) error {
-	d.deadline.Store(&t)
-	d.wake()
+	if t.IsZero() {
+		d.deadline.Store(noDeadline)
+	} else {
+		d.deadline.Store(int64(max(t.Sub(origin), 0)))
+	}
+	if d.waiting.Load() {
+		d.wake()
+	}
 	return nil
+}
+
+func (d *direction) timeLeft() (_ time.Duration, limited bool) {
+	deadline := d.deadline.Load()
+	if deadline == noDeadline {
+		return 0, false
+	}
+	return time.Duration(deadline) - time.Since(origin), true
 }
 
 func (d *direction) wake() {
@@ -187,13 +207,15 @@ func (d *direction) wake() {
 
 // wait may return for no reason.
 func (d *direction) wait() {
-	deadline := d.deadline.Load()
-	if deadline.IsZero() {
+	d.waiting.Store(true) // Before the deadline is read, so that a later one ends the wait.
+	defer d.waiting.Store(false)
+	left, limited := d.timeLeft()
+	if !limited {
 		<-d.changed
 		return
 	}
 	select {
 	case <-d.changed:
-	case <-time.After(time.Until(*deadline)):
+	case <-time.After(left):
 	}
 }

@@ -8,7 +8,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// Reusable stands for a stream's message whose items are needed only for a moment. The codecs take it in that message's place.
+// Reusable stands for a message whose parts are needed only for a moment. The codecs take it in that message's place.
 //
 // A decoded bet takes 300 bytes. Memory that the last message had is still in the processor's cache, and fresh memory never is.
 type Reusable struct {

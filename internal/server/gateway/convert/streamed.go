@@ -22,7 +22,7 @@ func readStreamed(b []byte, message any) bool {
 	case *pb.ReadMarketsRequest:
 		return readReads(string(b), m, room)
 	case *pb.PlaceBetRequest:
-		return readSingleBet(string(b), m)
+		return readSingleBet(string(b), m, room)
 	}
 	return false
 }
@@ -61,9 +61,10 @@ func readBets(data string, m *pb.PlaceBetsRequest, room *room) bool {
 }
 
 // readSingleBet relies on each of its fields having the same number in an item.
-func readSingleBet(data string, m *pb.PlaceBetRequest) bool {
+func readSingleBet(data string, m *pb.PlaceBetRequest, room *room) bool {
 	var item pb.Item
-	if !readItem(data, &item, &bulk[pb.Bet]{size: 1}, &bulk[timestamppb.Timestamp]{size: 1}, false) {
+	room = room.sizedFor(1)
+	if !readItem(data, &item, &room.bets, &room.times, false) {
 		return false
 	}
 	m.Market, m.Account, m.RequestId, m.Bet, m.Ref = item.Market, item.Account, item.RequestId, item.Bet, item.Ref
