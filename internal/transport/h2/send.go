@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"container/list"
 	"encoding/binary"
-	"sync"
+	"runtime"
+"sync"
 	"sync/atomic"
 	"time"
 
@@ -99,6 +100,9 @@ func (c *conn) write() {
 		if frames == nil {
 			continue
 		}
+		if frames.Len() < 2048 {
+runtime.Gosched()
+}
 		_ = c.socket.SetWriteDeadline(time.Now().Add(c.orPause(c.limits.SendTimeout))) // If this fails, so does the write.
 		if _, err := frames.WriteTo(c.socket); err != nil {
 			return

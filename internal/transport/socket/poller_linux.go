@@ -61,8 +61,18 @@ func (p *Poller) look() error {
 	for {
 		events, more, err := p.sockets.Ready()
 		p.mu.Lock()
-		for _, event := range events {
+		var drained [256]bool
+		for i, event := range events {
+			if c := p.conns[event.Fd]; c != nil && event.Events&^unix.EPOLLOUT == unix.EPOLLIN {
+				drained[i] = c.fill()
+			}
+		}
+		for i, event := range events {
 			if c := p.conns[event.Fd]; c != nil {
+				if drained[i] {
+					event.Events &^= unix.EPOLLIN
+					c.in.wake()
+				}
 				c.notice(event.Events)
 			}
 		}
