@@ -4,8 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"encoding/binary"
-	"runtime"
-"sync"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -100,9 +99,6 @@ func (c *conn) write() {
 		if frames == nil {
 			continue
 		}
-		if frames.Len() < 2048 {
-runtime.Gosched()
-}
 		_ = c.socket.SetWriteDeadline(time.Now().Add(c.orPause(c.limits.SendTimeout))) // If this fails, so does the write.
 		if _, err := frames.WriteTo(c.socket); err != nil {
 			return

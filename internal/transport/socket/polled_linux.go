@@ -24,9 +24,6 @@ type polledConn struct {
 	// hungUp overrules it, since the end of the stream may have arrived together with the last bytes.
 	hungUp atomic.Bool
 
-	lendMu sync.Mutex
-	lent []byte
-	filled int
 	inUse  sync.RWMutex // Keeps fd from being closed, and so perhaps reused, during a system call.
 	fd     int
 	closed atomic.Bool
@@ -66,36 +63,14 @@ func (c *polledConn) notice(events uint32) {
 	}
 }
 
-func (c *polledConn) fill() (drained bool) {
-	c.lendMu.Lock()
-	defer c.lendMu.Unlock()
-	if c.lent == nil {
-		return false
-	}
-	n, full, _ := c.transfer(unix.SYS_READ, c.lent)
-	c.lent, c.filled = nil, n
-	return n > 0 && !full
-}
-
 func (c *polledConn) Read(p []byte) (int, error) {
 	c.in.turn.Lock()
 	defer c.in.turn.Unlock()
-	for {
+	for ; ; c.in.wait() {
 		if err := c.usable(&c.in); err != nil || len(p) == 0 {
 			return 0, c.describe("read", err)
 		}
 		if !c.readable.Swap(false) && !c.hungUp.Load() {
-			c.lendMu.Lock()
-			c.lent, c.filled = p, 0
-			c.lendMu.Unlock()
-			c.in.wait()
-			c.lendMu.Lock()
-			n := c.filled
-			c.lent = nil
-			c.lendMu.Unlock()
-			if n > 0 {
-				return n, nil
-			}
 			continue
 		}
 		switch n, full, err := c.transfer(unix.SYS_READ, p); {

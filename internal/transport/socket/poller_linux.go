@@ -61,18 +61,8 @@ func (p *Poller) look() error {
 	for {
 		events, more, err := p.sockets.Ready()
 		p.mu.Lock()
-		var drained [256]bool
-		for i, event := range events {
-			if c := p.conns[event.Fd]; c != nil && event.Events&^unix.EPOLLOUT == unix.EPOLLIN {
-				drained[i] = c.fill()
-			}
-		}
-		for i, event := range events {
+		for _, event := range events {
 			if c := p.conns[event.Fd]; c != nil {
-				if drained[i] {
-					event.Events &^= unix.EPOLLIN
-					c.in.wake()
-				}
 				c.notice(event.Events)
 			}
 		}
