@@ -1,10 +1,10 @@
 # Limits on deposits, stakes and losses
 
-2027-01-10. **Stands.**
+2027-01-10. **Stands,** but for the wait of a debit, which [provisional debits](provisional-debits.md) have replaced.
 
 - **Decision.** An account's limits are counts in its own log, by the calendar in UTC, judged with the debit by a clock that a majority agrees with.
 - **The number.** A check outside the ledger let two simultaneous bets, one in each region, break the limit of 20 customers in 20. Inside, it is none in 20.
-- **Price.** A limited bet takes another round trip. While no majority agrees on the time, a limited account cannot bet. A limit knows nothing from before it was first set.
+- **Price.** While no majority agrees on the time, a limited account cannot bet. A limit knows nothing from before it was first set.
 
 Only the chosen design was built. The other options were weighed on paper.
 

@@ -1,6 +1,6 @@
 # A frozen owner counts a bet in the period that has ended
 
-**Mended.** It costs a round trip. A customer could stake what was left of yesterday's limit a little after midnight, beside all of today's.
+**Mended.** The fix below cost a round trip, which [provisional debits](../provisional-debits.md) have won back. A customer could stake what was left of yesterday's limit a little after midnight, beside all of today's.
 
 ## How it showed
 It followed from asking what each kind of wrong clock can do to [a limit](../limits.md), and a story in the simulator confirmed it.

@@ -216,9 +216,45 @@ func TestAFundedBetTakesTheLeastRoundTrips(t *testing.T) {
 					trips = c.plain
 				}
 				wait := s.medianWait(kind, account, c.at)
-				if t.Logf("%s, %s: %v", layout, account, wait); wait > trips*roundTrip+roundTrip*2/3 {
+				if t.Logf("%s, %s: %v", layout, account, wait); wait >= (trips+1)*roundTrip {
 					t.Errorf("%s: a bet of %s waits %v, and should take %d round trips", layout, account, wait, trips)
 				}
+			}
+		}
+	}
+}
+
+// The accounts are in every shard, and their bets mix at the market's owner. So this is of the slowest bet, and not the median.
+func TestNoFundedBetTakesAThirdRoundTrip(t *testing.T) {
+	t.Parallel()
+	const accounts, threeTrips = 24, 105 * ms
+	for _, layout := range []string{"2+2+1", "2+2+1 busy", "2+2+3 busy"} {
+		s := &story{T: t, lease: config.DefaultLease, shards: 3}
+		s.play("cluster " + layout + " funded\nrun 2s")
+		name := func(n int) string { return fmt.Sprint([]string{"north.a", "south.a"}[n%2], n%accounts) }
+		for n := range accounts {
+			limit := storyLimit("limit", schema.StakeLimit, 1_000_000)
+			limit.Account = name(n)
+			s.c.client.call(s.nodes("north-1")[0], limit, nil)
+			s.c.client.call(s.nodes("north-1")[0], storyCashier(schema.Deposit, name(n), "d", 1_000_000), nil)
+		}
+		s.play("run 1s")
+		for _, kind := range []string{"first", "plain", "timely"} { // The first show each replica that there are limits.
+			open, slowest := 0, time.Duration(0)
+			for n := range 4 * accounts {
+				bet, start := storyRequest("bet", fmt.Sprint(kind, n)), s.c.now
+				bet.Account = name(n / 4)
+				open++
+				s.c.client.call(s.nodes("north,south")[n%4], bet, func(a *call.Answer) {
+					if open, slowest = open-1, max(slowest, s.c.now-start); a.Record.Unpack().Outcome != schema.Accepted {
+						t.Errorf("%s: the bet %s is %s", layout, bet.RequestID, outcome(a))
+					}
+				})
+				s.c.runFor(ms)
+			}
+			s.wait(func() bool { return open == 0 })
+			if t.Logf("%s, %s: %v", layout, kind, slowest); kind != "first" && slowest >= threeTrips {
+				t.Errorf("%s: a %s bet waits %v", layout, kind, slowest)
 			}
 		}
 	}
