@@ -235,6 +235,7 @@ func TestWaitingCallsGoToEachNewOwner(t *testing.T) {
 	r.owner = 0
 	r.onNewOwner()
 	r.ask(bet("b"))
+	r.decideWaiting(2)
 	r.want(r.decided, "[a b]")
 }
 
@@ -379,6 +380,7 @@ func TestABetIsStillDecidedIfTheLeaseLapsedDuringItsRead(t *testing.T) {
 	r.flush()
 	r.want(r.decided, "[]")
 	r.lapsed = false
+	r.decideWaiting(1)
 	r.flush()
 	finishReads(&r.effects)
 	r.want(r.decided, "[new]")

@@ -8,9 +8,10 @@ import (
 
 // This file gets the requests of waiting calls to the owner, which may be this replica.
 
-// backlogPerDispatch is how many waiting calls a new owner decides at a time. A hot market
-// gathers tens of thousands during a failover, and must not hold up the node's other shards.
-const backlogPerDispatch = 1024
+// backlogPerTurn is how much a new owner gains on its waiting calls in a turn. A hot market gathers tens of thousands
+// during a failover. Nothing leaves until its turn ends, so if one turn decided them all, the oldest would wait for the
+// newest at every step: here, at the second site, and again as they are applied and answered.
+const backlogPerTurn = 512
 
 // onNewOwner is called when a new owner starts to take requests. Every waiting call goes to it.
 func (c *calls) onNewOwner() {
@@ -18,11 +19,10 @@ func (c *calls) onNewOwner() {
 	c.servedSince = c.now
 }
 
-// dispatch gives the owner, if there is one, the waiting calls that it has not had yet.
+// dispatch forwards the waiting calls that the owner has not had yet. An owner takes its own in Service.TakeCalls.
 func (c *calls) dispatch() {
 	if c.host.deciding() {
 		c.parked.resume(c)
-		c.decideWaiting()
 	} else if owner := c.replica.ForwardTo(); owner != 0 && !c.awaitsBeat() {
 		c.forwarder.sendWaiting(c, owner)
 	}
@@ -37,8 +37,8 @@ func (c *calls) hasBacklog() bool { return !c.waiting.allDispatched() && c.host.
 // decideWaiting decides the oldest of the calls that were waiting when this replica became the
 // owner. Their keys are still absent, or they would have been answered. But a market may have been
 // evicted from memory meanwhile, and must then be read back first.
-func (c *calls) decideWaiting() {
-	for decided := 0; decided < backlogPerDispatch && !c.waiting.allDispatched(); {
+func (c *calls) decideWaiting(count int) {
+	for decided := 0; decided < count && !c.waiting.allDispatched(); {
 		for !c.group.full() {
 			w := c.waiting.next()
 			if w == nil {

@@ -273,7 +273,7 @@ func (sv *Service) Seal() bool {
 // for the node's next seal too.
 func (sv *Service) workOffBacklog() {
 	if sv.calls.hasBacklog() {
-		sv.calls.decideWaiting()
+		sv.calls.decideWaiting(backlogPerTurn)
 		sv.Seal()
 	}
 }

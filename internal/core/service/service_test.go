@@ -43,16 +43,25 @@ func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T)
 		t.Errorf("%d of 10 calls are decided, and unsealed is %v", r.service.inFlight(), r.service.unsealed())
 	}
 
-	const large = 5 * backlogPerDispatch
-	r = aboutToServe(large)
-	if r.Flush(r.now); r.service.inFlight() == large {
-		t.Error("one flush decided the whole of a large backlog")
+	r = aboutToServe(5 * backlogPerTurn)
+	turn := func(newBets int) (decided int) {
+		before := r.service.inFlight()
+		for i := range newBets {
+			r.Submit(r.now, &call.Call{Request: bet(fmt.Sprint(before, "-", i))})
+		}
+		for r.TakeCalls(r.now) {
+		}
+		for r.Flush(r.now) {
+		}
+		r.want("unsealed", r.service.unsealed(), false)
+		return r.service.inFlight() - before
 	}
-	for r.Flush(r.now) {
-	}
-	if r.service.inFlight() != large {
-		t.Errorf("it stopped after %d of %d calls", r.service.inFlight(), large)
-	}
+	r.want("in the turn of its election", turn(0), backlogPerTurn)
+	r.want("in the next", turn(0), backlogPerTurn)
+	r.want("beside new bets", turn(backlogPerTurn), 3*backlogPerTurn)
+	r.want("it wants another turn", r.HasCalls(), true)
+	r.want("in the last", turn(0), backlogPerTurn)
+	r.want("it wants yet another", r.HasCalls(), false)
 }
 
 func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
@@ -60,10 +69,12 @@ func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
 	r.service.calls.waiting.add(queuedOf(call.Call{Request: bet("a")}, r.now.Mono), r.now.Mono, 0)
 	r.pass(r.service.tenure.Lease().Left(r.now.Mono) - 1)
 	r.pass(1)
-	r.want("it sealed", r.Seal(r.now), false)
+	r.TakeCalls(r.now)
+	r.want("decided", r.service.inFlight(), 0)
 	r.service.tenure.Renew()
 	r.reports(nil, r.others()...)
-	r.want("once it is renewed", r.Seal(r.now), true)
+	r.TakeCalls(r.now)
+	r.want("once it is renewed", r.service.inFlight(), 1)
 }
 
 func TestAWaitingCallIsForwardedOnceToEachOwner(t *testing.T) {

@@ -25,7 +25,9 @@ func (sv *Service) Receive(from topology.NodeID, body message.Body) {
 }
 
 // HasCalls reports whether TakeCalls has anything to do.
-func (sv *Service) HasCalls() bool { return sv.calls.queued() > 0 && !sv.replica.Lapsed() }
+func (sv *Service) HasCalls() bool { return sv.hasQueued() || sv.calls.hasBacklog() }
+
+func (sv *Service) hasQueued() bool { return sv.calls.queued() > 0 && !sv.replica.Lapsed() }
 
 // TakeCalls starts on a few hundred of the queued calls. An owner decides them.
 // It reports whether it is worth calling again in this turn. Bulk calls that are left wait for the next.
@@ -35,10 +37,17 @@ func (sv *Service) TakeCalls() (again bool) {
 		sweeper.closeFound()
 	}
 	calls := &sv.calls
-	if calls.timedBets.release(calls); sv.HasCalls() {
-		calls.take()
+	if calls.timedBets.release(calls); sv.hasQueued() {
+		taken := calls.take()
+		if calls.hasBacklog() { // They have joined it, and it must shrink however many come.
+			calls.decideWaiting(2 * taken)
+		}
 	}
-	return sv.HasCalls() && pressing(calls) > 0
+	if sv.hasQueued() && pressing(calls) > 0 {
+		return true
+	}
+	sv.workOffBacklog()
+	return false
 }
 
 // Dispatch gives the owner, if there is one, the waiting calls that it has not had yet.
@@ -68,18 +77,18 @@ func (sv *Service) Lead(news bool) (more bool) {
 	if t == nil {
 		return false
 	}
-	if sv.open() {
-		news = true
-	}
-	if news || calls.readsNeedRound() {
+	opened := sv.open()
+	if news || opened || calls.readsNeedRound() {
 		t.Renew()
 	}
-	sv.workOffBacklog()
+	if opened {
+		sv.workOffBacklog()
+	}
 	if sv.deciding() {
 		sv.sweeper.sweep()
 		sv.reconcile()
 	}
-	return calls.confirmReads() || calls.hasBacklog()
+	return calls.confirmReads()
 }
 
 // Flush dispatches waiting calls, starts disk lookups, and sends refusals.
