@@ -13,6 +13,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [A failover inside the 400 ms](failover.md): votes count as acknowledgements, and the first batch follows the grant.
 - [Changes of owner, near their roofline](changes-of-owner.md): early bids, offered votes, one stall, and going home only where the load fits.
+- [Leaving a slow region](leaving-a-slow-region.md): a node is as slow as its own bets, and names no heir.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
 - [An order of boots](an-order-of-boots.md): how a replaced machine is told from its replacement.
 - [A replaced disk has lost its data](a-replaced-disk.md): why that machine gains no vote by starting again.

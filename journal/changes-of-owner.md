@@ -55,7 +55,7 @@ These are the slowest bets in the first 3 s, in the simulator, in six timings be
 | **After 170 ms, whatever its lease. Nobody waits for a rival that has missed two reports** | 181 to 362 | 311 to 437 |
 
 A clock that ran 4% slow made the 180 ms look like 173. And South gave a head start to North's other node, whose last report looked sound. The owner acts only if a replica elsewhere is seeking a successor, so a pause of every node moves nothing.
-It hands over if such a replica has its whole log. That also holds with the witness dead, where it could not step aside.
+It [steps down if it can](leaving-a-slow-region.md#a-starved-owner). With the witness dead it cannot, and hands over if such a replica has its whole log.
 
 An owner that woke from a long pause could also depose its successor, since it counted on a vote from a report that had waited in its socket. Such a report is now passed over.
 
@@ -107,12 +107,29 @@ Three drills ran at once, on 9 to 14 cores each, for 17 to 25 s at the peak. All
 \* The run was void. Every audit that finished passed.
 
 **`region-loss` misses its goal of 330.** The other shards serve 92 to 97 ms after they stand, where the roofline is 87. Those of one node, which we take for the hot market's, need 121 to 146: up to 30 ms more to be elected,
-and 20 more for their first release. We did not find out why. The election itself takes 35 to 40 ms, where it took 57 to 75.
+and 20 more for their first release: see [the backlog](#the-backlog). The election itself takes 35 to 40 ms, where it took 57 to 75.
+
+## The backlog
+A log of every turn showed where the hot shard's time went. Its new owner decided all 9,000 waiting bets in the turn of its election, and nothing leaves until a turn ends.
+So the witness acknowledged them together, and one more turn applied and answered them together. It now gains 512 on them in each turn, oldest first. These are from one run each, at the peak, in ms after the election.
+
+| | Before | Now | The other shards |
+| --- | ---: | ---: | ---: |
+| The first batch leaves | 13 | 3 | 4 |
+| Its answers leave the loop | 93 | 63 | 59 |
+| The oldest bets reach their clients | 104 | 73 | 61 |
+| Those that first went to the dead region do | 108 | 81 | 61 |
+
+Bets with deadlines took 79 and 87, and none waited for a second reading of the clocks. None was looked up on disk.
+
+What is left is the lease, and its phase: the election came 236 to 256 ms after the death. We did not build a promise that runs from the owner's last entry instead of its last renewal.
+That would gain 22 ms on average, and leave a pause of 150 ms almost no slack.
+
+In a hand-over, we tried naming a partner with the grant. The slowest of 10 seeds stayed at 81 ms, so we did not keep it.
 
 ## Voting before standing
 A replica whose promise ends may stand although it holds the request of a rival that has won. `843c9f93` has it consider that request first, which mended three cells of the matrix with two faults each.
-With it, `2+2+1/starved@north` makes a bet wait for over 520 ms in 6 of 72 seeds, and a thin witness refuses 878 of 1,000 bets in one. Without it, 2 of those 72 still do.
-In the one that we traced, the starved owner handed over to its starved neighbour, which won by offered votes and stepped down 200 ms later. So the difference may be dice.
+Its timing showed two older faults, which are mended: [a starved owner's heir](leaving-a-slow-region.md#a-starved-owner), and [a thin witness](bugs/detours-crowd-a-thin-witness.md).
 
 We tried `802cff91` without that one line of `tickElection`, and did not keep it. Its other timing showed two failures that the line probably only hides.
 Seed 187 found [a debit dated in the future](limits.md#whose-clock), which is mended. `TestStoresThatHangForgetAndLie/42` could not restore from a store, since a piece failed its checksum.

@@ -16,7 +16,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [On busy machines, the limits on time are missed](busy-machines-miss-the-limits.md)
 - [A region that turns slow costs more than one that dies](stepping-aside-is-slower-than-dying.md)
-- [Detours by way of a thin witness crowd out its own copy](detours-crowd-a-thin-witness.md)
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A clock that is fast past the end of a certificate refuses it](a-fast-clock-refuses-certificates.md)
@@ -360,6 +359,7 @@ These, and all below, are mended.
 - [The Go SDK learnt no node from one that was listed with its site](go-learns-no-node.md)
 - [A new reader of the feed hears nothing while its node waits for a dead peer](the-feed-waits-for-a-silent-peer.md)
 - [The only detour between the regions is rested for up to 16 s](the-only-detour-rests.md)
+- [Detours by way of a thin witness crowd out its own copy](detours-crowd-a-thin-witness.md)
 - [The upgrade could not get past an entry that it could not read](an-upgrade-meets-an-unreadable-entry.md)
 - [An upgraded node that could not read its history stayed down, or took a shard that it could not serve](an-upgrade-waits-on-a-store-with-no-volume.md)
 - [No node could be rebuilt past an entry that had rotted everywhere](no-rebuild-past-a-lost-entry.md)

@@ -1,10 +1,10 @@
 # Detours by way of a thin witness crowd out its own copy
 
-**Open.** Some bets are refused as overloaded, and may be sent again. Nothing is lost.
+**Mended.** Some bets were refused as overloaded, and could be sent again. Nothing was lost.
 
 ## How it showed
 The script `detour-by-a-thin-witness` passes with its own seed. With 2 of the first 64 seeds, 31 and 53 of its 1,000 bets were refused: "most voters are more than 2s behind".
-Since `843c9f93`, seed 15 has only 122 accepted. That is not traced.
+After `843c9f93`, seed 15 had only 122 accepted.
 
 ## Cause
 The regions are cut apart, and the witness's links carry 22 kB/s. Each node tries the way round by the witness, finds it late, leaves it, and tries it again after a rest.
@@ -12,19 +12,26 @@ Each path rests by itself, so one or another is nearly always in use: with seed 
 From the ninth second to the eleventh, 142 entries reached South that way. The witness's own fell from 50 a second to 30 by the twelfth, which is when bets were refused.
 That the one caused the other is read from that trace, and was not tested.
 
+The worst seeds had a second cause. The queue made North step aside, since South's links looked loaded and well. But South's only load was the acknowledgements that it sent into the cut link.
+Its way to the witness was as thin, and every bet then had to be relayed.
+
 ## Fix
-None yet. We built three, and played each with 96 seeds, of which 10 refuse bets without any.
+Relayed bets and entries are dropped while the witness's link is late. Frames that go into a cut link count as no load.
 
 | Attempt | Seeds that refuse bets |
 | --- | ---: |
-| A relay rests for up to 16 s even if the peer has no other path | 10 |
-| Its probation lasts for 1.5 s in place of 0.6 | 7 |
-| All of a node's paths leave a relay as soon as one finds it overloaded | 3 |
-
-None is a cure, so none was kept. The last is the one to go on from: the other nodes of both regions still try the relay in their own time, and would have to share the rest too.
+| None | 10 of 96, and later 7 of 48 |
+| A relay rests for up to 16 s even if the peer has no other path | 10 of 96 |
+| Its probation lasts for 1.5 s in place of 0.6 | 7 of 96 |
+| All of a node's paths leave a relay as soon as one finds it overloaded | 3 of 96 |
+| Half as many renewals go by way of the witness | 6 of 48 |
+| Relayed data gives way to a queue of 50 ms | 4 of 48 |
+| It gives way to one of 100 ms | 1 of 48. North had stepped aside |
+| So do relayed heartbeats | 1 of 48, the same one |
+| **Data gives way to 100 ms, and a cut link is not loaded** | 0 of 160, and with other timings 0 of 300 |
 
 ## Test
-`TestADetourByAThinWitnessCostsNoBetInAnySeed` is expected to fail.
+`TestADetourByAThinWitnessCostsNoBetInAnySeed`, with 256 seeds.
 
 ## Cost
-None.
+While the witness's link is late, the other region falls behind, and its forwarded bets are sent again after 500 ms.

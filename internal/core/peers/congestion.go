@@ -21,7 +21,7 @@ type congestion struct {
 	// away means that the peer has fallen silent after a steady spell. Frames that wait for it to come
 	// back say nothing of the path. If it keeps falling silent it is starved, and its queue is real.
 	away bool
-	// backAt is the peer's own stamp as it came back. The frames that it had sent by then have waited out the same silence.
+	// backAt is the peer's own stamp as it came back, or as this node did. The frames that it had sent by then have waited out the same silence.
 	backAt lease.Instant
 
 	narrowAt, narrowUntil lease.Instant // See Facts.LatelyCongested.

@@ -237,3 +237,17 @@ func TestFramesThatWaitedOutACutDoNotMakeTheWayBackNarrow(t *testing.T) {
 		w.want("narrow", north.Narrow(), c.narrow)
 	}
 }
+
+// A peer keeps a second of frames for a node that is down, and sends them again by each new path.
+func TestFramesFromBeforeABootDoNotMakeItsPathsNarrow(t *testing.T) {
+	for age, narrow := range map[time.Duration]bool{-resendFor: false, Beat: true} {
+		v := NewView(n1, settle, Time{})
+		south, first := v.Peer(s1), lease.Instant(time.Hour)
+		v.Heard(south, 1, Envelope{Channel: Control, Stamp: first})
+		v.Heard(south, 1, Envelope{Channel: Control, Stamp: first.Add(2 * congestedBy)})
+		v.Heard(south, 1, Envelope{Channel: Live, Stamp: first.Add(age)})
+		if v.Tick(Local{}); south.Narrow() != narrow {
+			t.Errorf("after a frame from %v after the first, narrow is %v", age, !narrow)
+		}
+	}
+}

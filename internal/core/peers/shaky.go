@@ -26,9 +26,9 @@ func (s *symptom) shows(on bool, lingers time.Duration, now lease.Instant) bool 
 
 func (v *View) judgeShaky() {
 	now := v.now.Awake
-	v.own.Shaky = v.badUplink.shows(v.hasBadUplink(v.self), v.settle, now)
+	v.own.Shaky = v.judgeUplink(v.self, &v.badUplink)
 	for _, p := range v.all {
-		badUplink := p.badUplink.shows(v.hasBadUplink(p.ID), v.settle, now)
+		badUplink := v.judgeUplink(p.ID, &p.badUplink)
 		heard := v.anyContact(func(c Contact) bool { return c.Node == p.ID })
 		// A link that was cut may flap, so it must last much longer than a node must.
 		mayFlap := p.severed.shows(heard && v.LinkCut(p), 5*v.settle/2, now)
@@ -36,12 +36,20 @@ func (v *View) judgeShaky() {
 	}
 }
 
-// hasBadUplink reports whether some peer in another site finds its link to a node unfit, and its link
+// judgeUplink reports whether some peer in another site has lately found its link to a node unfit, and its link
 // to a neighbour of that node fit.
-func (v *View) hasBadUplink(id topology.NodeID) bool {
+//
+// When a region's own way out turns thin, its busiest links turn late first, so it accuses every node that could
+// take over from it. Once it has found itself slow, its word no longer counts, nor does what it said before.
+func (v *View) judgeUplink(id topology.NodeID, badUplink *symptom) bool {
+	ownFault := func(p *Peer) bool { return p.Alive && p.ID.Site() != id.Site() && p.Slow == SlowLinks }
 	unfit := func(c Contact) bool { return c.Node == id && c.Leg == 0 }
 	fitBeside := func(c Contact) bool { return c.Node.Site() == id.Site() && c.Leg != 0 }
-	return slices.ContainsFunc(v.all, func(p *Peer) bool {
-		return p.ID.Site() != id.Site() && slices.ContainsFunc(p.contacts, unfit) && slices.ContainsFunc(p.contacts, fitBeside)
+	accused := slices.ContainsFunc(v.all, func(p *Peer) bool {
+		return p.ID.Site() != id.Site() && !ownFault(p) && slices.ContainsFunc(p.contacts, unfit) && slices.ContainsFunc(p.contacts, fitBeside)
 	})
+	if !accused && slices.ContainsFunc(v.all, ownFault) {
+		*badUplink = symptom{}
+	}
+	return badUplink.shows(accused, v.settle, v.now.Awake)
 }

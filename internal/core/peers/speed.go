@@ -72,13 +72,14 @@ func (v *View) judgeSpeed(local Local) {
 		syncTime = 0
 	}
 	average(&s.syncTime, syncTime, held)
-	secondSite, reached := v.secondSite()
+	secondSite, reached := v.secondSite(local.HeldUp)
 	if reached {
 		average(&s.secondSite, secondSite, held)
 	}
-	// Links that were slow look well once the shards have left them, and are no standard for others.
+	// Links that were slow look well once the shards have left them, and are no standard for others. Nor do frames that go into a cut link load any.
 	own.Loaded = !s.linksWereSlow() && slices.ContainsFunc(v.all, func(p *Peer) bool {
-		return p.Alive && p.ID.Site() != v.self.Site() && p.link.sampledAt != 0 && v.now.Awake.Since(p.link.sampledAt) < slowAfter
+		carries := p.link.sampledAt != 0 && v.now.Awake.Since(p.link.sampledAt) < slowAfter && !v.LinkCut(p)
+		return p.Alive && p.ID.Site() != v.self.Site() && carries
 	})
 	own.SyncTime = s.syncTime
 	own.TurnLateness = s.turnLateness
@@ -100,7 +101,8 @@ func (v *View) judgeSpeed(local Local) {
 	own.Stalling = own.Faltering && s.stalls > 1
 	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
 	onTrial := own.Slow == SlowLinks && !local.Stranded && mayRehearse(v)
-	if s.unwell.on || shared || onTrial && slices.ContainsFunc(v.all, v.betsQueueFor) {
+	queuesAcross := func(p *Peer) bool { return p.InTouch && p.ID.Site() == v.self.Site().Other() && v.betsQueueTo(p) }
+	if s.unwell.on || shared || onTrial && slices.ContainsFunc(v.all, queuesAcross) {
 		s.unwellAt = s.ran
 	}
 	own.Rehearsing = onTrial && s.ran.Since(s.unwellAt) >= rehearseAfter
@@ -134,11 +136,10 @@ func mayRehearse(v *View) bool {
 	return v.self.Site().IsRegion() && v.emptied != v.self.Site().Other() && v.otherRegionIsSound() && v.anyContact(soundWitness)
 }
 
-// betsQueueFor reports whether frames on Live to a node in the other region fall behind those on Control, by whatever path.
-func (v *View) betsQueueFor(p *Peer) bool {
+// betsQueueTo reports whether frames on Live to a node fall behind those on Control, by whatever path.
+func (v *View) betsQueueTo(p *Peer) bool {
 	now := v.now.Awake
-	across := p.InTouch && p.ID.Site() == v.self.Site().Other()
-	return across && p.out.unconfirmedFor(Live, now) > p.out.unconfirmedFor(Control, now)+lateBy
+	return p.out.unconfirmedFor(Live, now) > p.out.unconfirmedFor(Control, now)+lateBy
 }
 
 // judgeChosen notes the nodes whose distance must not be held against them. If those stepped aside for it, the shards
@@ -193,8 +194,12 @@ func (s *speed) cause() Cause {
 
 // secondSite returns how much longer than it should the best path to another site takes. Distance
 // alone makes no node slow.
-func (v *View) secondSite() (least time.Duration, reached bool) {
+//
+// Connections share a thin link equally, so one with little to carry looks well long after a hot shard's have queued.
+// If any has a queue, the node therefore counts as no quicker than its own bets, which have been heldUp for so long.
+func (v *View) secondSite(heldUp time.Duration) (least time.Duration, reached bool) {
 	least = 2 * averageOver
+	var queued time.Duration
 	for _, p := range v.all {
 		if p.InTouch && p.ID.Site() != v.self.Site() {
 			// A new path's round trip starts afresh, but the frames that it carries have waited all along.
@@ -205,9 +210,12 @@ func (v *View) secondSite() (least time.Duration, reached bool) {
 			// Probes that were out while the peer was down say nothing of the link.
 			least = min(least, max(0, took-p.link.best), v.now.Awake.Since(p.InTouchSince))
 			reached = true
+			if v.betsQueueTo(p) {
+				queued = max(queued, min(heldUp, 2*averageOver))
+			}
 		}
 	}
-	return least, reached
+	return max(least, queued), reached
 }
 
 // outpaced reports whether some node that could take over is much quicker. That includes those which

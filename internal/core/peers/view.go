@@ -218,6 +218,8 @@ type Local struct {
 	Logged           int64 // The bytes of all the entries that its replicas have written since the boot.
 	Ownerless        bool  // Some replica knows of no owner that takes bets, for longer than a handover explains.
 	Stranded         bool  // Some shard has no owner that is well.
+	// HeldUp is how long the oldest bet in any shard that it owns has waited for a copy in a second site.
+	HeldUp time.Duration
 }
 
 // Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers
@@ -286,7 +288,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 		p.Stale = false
 		p.link.restart(v.now.Awake)
 		p.path.rest(0).Reset() // A trial that failed while the peer was down says nothing of the link.
-		p.congestion = congestion{since: v.now.Awake, judgedAt: v.now.Awake}
+		p.congestion = congestion{since: v.now.Awake, judgedAt: v.now.Awake, backAt: e.Stamp}
 		v.excuseRelay(p)
 	}
 	if e.Via.Site() != topology.Witness {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -94,6 +96,14 @@ func (p Pacing) Steady() bool {
 		return t.serving && t.heir == 0
 	}
 	return p.r.following.serving
+}
+
+// HeldUp returns how long an owner's oldest bet has at least waited for a copy in a second site.
+func (p Pacing) HeldUp() time.Duration {
+	if t := p.r.tenure; t != nil && t.serving {
+		return t.followers.lag.ageAfter(t.release.released, t.now.Awake)
+	}
+	return 0
 }
 
 // Follows returns the owner that the replica follows, or zero.

@@ -34,6 +34,7 @@ type following struct {
 	ownerFull     bool            // Likewise.
 	renewedAt     lease.Instant   // By Time.Awake.
 	near          near
+	abandoned     bool           // Its owner has given it up, and named no heir.
 	handoverEnd   shardlog.Point // If this replica was named heir, the end of the old owner's log.
 }
 
@@ -56,6 +57,7 @@ func (f *following) loseOwner() { f.owner, f.open, f.serving, f.ownerFull = 0, f
 func (f *following) leaveEpoch() {
 	f.loseOwner()
 	f.source = 0
+	f.abandoned = false
 	f.near = near{}
 	f.handoverEnd = shardlog.Point{}
 }
@@ -84,6 +86,7 @@ func (f *following) waive(p *peer, epoch topology.Epoch, m *message.Report) (los
 		return false
 	}
 	lostOwner = p.node == f.owner
+	f.abandoned = f.abandoned || lostOwner && m.Heir == 0
 	f.promise = lease.Promise{}
 	f.loseOwner()
 	return lostOwner
@@ -109,6 +112,11 @@ func (f *following) onAppend(owner *peer, m *message.Append) (taken bool) {
 	f.onTrimPoint(owner, m.Trim)
 	if f.saver.exhausted {
 		return false // To the owner this is a lost message, and it will ask again.
+	}
+	if f.abandoned {
+		// A thin link goes on delivering entries that nobody will count. If the voters took them,
+		// each candidate's log would be too short by the time that its request for votes arrived.
+		return false
 	}
 	invariant.Must(f.raft.checkAppend(shardlog.Place{Point: m.Prev, Hash: m.PrevHash}, m.Entries))
 	f.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.

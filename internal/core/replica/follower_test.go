@@ -59,3 +59,17 @@ func TestWhatAFollowerAnswers(t *testing.T) {
 	r.Upkeep().SetExhausted(true)
 	r.want("stalled, with no room", r.outlook.report().Stalled, true)
 }
+
+func TestAFollowerTakesNoMoreOfAnEpochThatWasGivenUpWithoutAnHeir(t *testing.T) {
+	outcomes(t, newSouthRig, func(r *replicaRig) any {
+		end := r.log.end()
+		r.hear(north, &message.Append{Prev: end, Entries: emptyEntries(1, end.Index+1, end.Index+1)})
+		return r.log.last > end.Index
+	}, map[string]func(*replicaRig){
+		"its owner leads: true":      func(r *replicaRig) { r.hear(north, &message.Report{Claims: true}) },
+		"it has stepped down: false": func(r *replicaRig) { r.hear(north, &message.Report{}) },
+		"it is the heir, and lags: true": func(r *replicaRig) {
+			r.hear(north, &message.Report{Heir: south, End: shardlog.Point{Index: 9, Epoch: 1}})
+		},
+	})
+}

@@ -101,7 +101,9 @@ func (f *followers) othersHaveLog() bool {
 	return f.group.members.Majority(func(n topology.NodeID) bool {
 		p := f.of(n)
 		lacks := f.group.answering(p.peer) && max(p.match, p.standing.End.Index)+lagEntries < f.raft.committed
-		return p != f.own && !lacks // One that it cannot hear may have everything.
+		// A hot shard makes so many entries in a fraction of a second, and the witness can soon pass those on.
+		justFellBehind := n.Site() == f.cfg.Self.Site().Other() && p.match == f.lag.synced && f.lag.within(downAfter, f.now.Awake)
+		return p != f.own && (!lacks || justFellBehind) // One that it cannot hear may have everything.
 	})
 }
 
@@ -223,7 +225,9 @@ func (t *tenure) stepAside() *parting {
 	if !t.group.slow() {
 		t.wellAt = t.now.Mono
 	}
-	noHeir := t.now.Mono.Since(t.wellAt) > t.cfg.electionTime()
+	// The rest of the log would take longer to cross slow links than the election does.
+	logStuck := t.group.node(t.cfg.Self).Slow == peers.SlowLinks && t.followers.lag.standIn
+	noHeir := logStuck || t.now.Mono.Since(t.wellAt) > t.cfg.electionTime()
 	stuck := t.group.node(t.cfg.Self).Stalling && t.lapsed()
 	overslept := t.now.Awake < t.oversleptUntil && t.group.soughtElsewhere()
 	if (noHeir || stuck || overslept) && t.dispensable() {
@@ -299,6 +303,7 @@ func (t *tenure) logOnItsWay(p *progress) bool {
 // prompt, since that heir keeps a majority even if the other region is lost.
 func (t *tenure) handOverLog() *parting {
 	patient := t.now.Mono.Since(t.since) < t.cfg.electionTime()
+	regionMayGetReady := mayGetReady(t, topology.North) || mayGetReady(t, topology.South)
 	hasLog := func(p *progress) bool {
 		return p.held() == t.log.last && t.group.answering(p.peer) && !p.standing.Stalled &&
 			t.group.members.IsVoter(p.node) // A learner cannot stand.
@@ -307,7 +312,7 @@ func (t *tenure) handOverLog() *parting {
 	if heir != nil && !hasLog(heir) {
 		heir = nil // Another may have the log a moment sooner, but would only hand over again.
 	}
-	if heir == nil && !patient {
+	if heir == nil && !(patient && regionMayGetReady) {
 		heir = t.followers.best(func(p *progress) bool { return hasLog(p) && p.fit })
 	}
 	if heir != nil && t.followers.couldElect() {
@@ -324,6 +329,16 @@ func (t *tenure) handOverLog() *parting {
 		return unfit("most of a swap's voters lack entries that it has trimmed")
 	}
 	return nil
+}
+
+// mayGetReady reports whether all of a region's voters could soon be prompt. They cannot if one's node is silent
+// or slow, or if it lacks entries that this leader has trimmed, and so must wait for the heir to send it those.
+func mayGetReady(t *tenure, region topology.Site) bool {
+	return t.group.members.Everyone(func(n topology.NodeID) bool {
+		p := t.followers.of(n)
+		trimmedPast := t.group.answering(p.peer) && max(p.match, p.standing.End.Index) < t.log.base.Index
+		return n.Site() != region || t.group.node(n).Prompt() && !trimmedPast
+	})
 }
 
 // awaitsWillingHeir reports whether only slow replicas have a witness's log, while one that is well is about to. The slow

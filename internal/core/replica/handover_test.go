@@ -100,10 +100,20 @@ func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
 		}
 		return "it steps down"
 	}, map[string]func(*replicaRig){
-		"all have its log: north-1":             func(r *replicaRig) { r.acks(r.others()...); r.run(RenewEvery) },
-		"the best does not yet: it leads":       func(r *replicaRig) { r.acks(south, south2); r.run(RenewEvery) },
-		"the best never does: south-1":          func(r *replicaRig) { r.acks(south, south2); r.runWith(r.cfg.electionTime(), nil) },
-		"North is not wholly healthy: south-1":  func(r *replicaRig) { r.acks(r.others()...); r.runWith(RenewEvery, only(stalled, north2)) },
+		"all have its log: north-1":            func(r *replicaRig) { r.acks(r.others()...); r.run(RenewEvery) },
+		"the best does not yet: it leads":      func(r *replicaRig) { r.acks(south, south2); r.run(RenewEvery) },
+		"the best never does: south-1":         func(r *replicaRig) { r.acks(south, south2); r.runWith(r.cfg.electionTime(), nil) },
+		"North is not wholly healthy: south-1": func(r *replicaRig) { r.acks(r.others()...); r.runWith(RenewEvery, only(stalled, north2)) },
+		"no region can get ready: south-1": func(r *replicaRig) {
+			r.acks(north, south)
+			r.log.forget(r.log.place(r.log.last))
+			for _, n := range r.others() {
+				r.hear(n, &message.Report{Trust: lease.Vouched, End: shardlog.Point{Index: 1, Epoch: 1}, Behind: n == south2})
+			}
+			r.node(north).Slow = peers.SlowLinks
+			r.Tick(r.now)
+			r.sync()
+		},
 		"nobody has its log: it leads":          func(r *replicaRig) { wait(r, nil) },
 		"only a stalled replica does: it leads": func(r *replicaRig) { r.acks(south); wait(r, only(stalled, south)) },
 		"only a resting one does: it steps down": func(r *replicaRig) {
@@ -174,7 +184,8 @@ func TestAnHeirStandsAsSoonAsItHasTheOwnersLog(t *testing.T) {
 }
 
 func TestOnlyReplicasThatAreHeardCanBeKnownToLackTheLog(t *testing.T) {
-	lag := func(r *replicaRig, nodes ...topology.NodeID) {
+	lag := func(r *replicaRig, age time.Duration, nodes ...topology.NodeID) {
+		r.tenure.followers.lag.appended(r.log.last+1, 1, r.now.Awake.Add(-age))
 		r.raft.committed += lagEntries + 1
 		for _, n := range r.others() {
 			if !slices.Contains(nodes, n) {
@@ -183,8 +194,9 @@ func TestOnlyReplicasThatAreHeardCanBeKnownToLackTheLog(t *testing.T) {
 		}
 	}
 	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.tenure.followers.othersHaveLog() }, map[string]func(*replicaRig){
-		"one lags: true":             func(r *replicaRig) { lag(r, south) },
-		"two lag: false":             func(r *replicaRig) { lag(r, south, south2) },
-		"those two are silent: true": func(r *replicaRig) { lag(r, south, south2); r.silent(south, south2) },
+		"one lags: true":             func(r *replicaRig) { lag(r, maxLag, south) },
+		"two lag: false":             func(r *replicaRig) { lag(r, maxLag, south, south2) },
+		"only just: true":            func(r *replicaRig) { lag(r, downAfter/2, south, south2) },
+		"those two are silent: true": func(r *replicaRig) { lag(r, maxLag, south, south2); r.silent(south, south2) },
 	})
 }

@@ -141,6 +141,16 @@ func (l *regionLag) behindBy(now lease.Instant) time.Duration {
 	return now.Since(l.unsynced.At(0).at)
 }
 
+// ageAfter returns how old the first entry after an index is at least, if the region lacks it. Otherwise that is zero.
+func (l *regionLag) ageAfter(index uint64, now lease.Instant) time.Duration {
+	for i := range min(l.unsynced.Len(), maxLagStamps-1) { // The last of so many may stand for much more than a step.
+		if s := l.unsynced.At(i); s.index > index {
+			return max(now.Since(s.at)-lagStep, 0)
+		}
+	}
+	return 0
+}
+
 // within reports whether the region has every entry that is older than age, to a precision of lagStep.
 func (l *regionLag) within(age time.Duration, now lease.Instant) bool {
 	return l.synced >= l.unstamped && l.behindBy(now) < age+lagStep

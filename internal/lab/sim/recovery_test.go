@@ -58,6 +58,16 @@ func TestAThinWayOutCostsNoMoreThanADeadRegion(t *testing.T) {
 	}
 }
 
+// It takes 400 ms of queue to tell a thin link from a lost packet. Nothing but the election may come after that.
+func TestAThinWayOutCostsItsDiscoveryAndOneElection(t *testing.T) {
+	t.Parallel()
+	trial := newThinWayOut()
+	began := trial.now
+	if trial.runFor(grace); trial.longestWait(began) >= 2*waitLimit || trial.violation != nil {
+		t.Errorf("a bet waited for %v, with %v", trial.longestWait(began), trial.violation)
+	}
+}
+
 // Only the way out of North is thin. So its replicas keep up, and its links look well once its shard has left.
 func TestNoShardGoesHomeWhileTheWayOutIsThin(t *testing.T) {
 	if testing.Short() {
