@@ -28,6 +28,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Limits](limits.md): counted in the account's log, by the calendar, and by a clock that a majority agrees with.
 - [Bulk money](bulk-money.md): payouts go behind bets, a few in each turn.
 - [Funded slabs](funded-slabs.md): where a funded bet's CPU goes, and why bytes saved so little.
+- [Provisional debits](provisional-debits.md): a limited bet waits for the clocks beside its debit, and the funded big day keeps no history of idle accounts.
 - [The speed of funds](the-speed-of-funds.md): which bets take one round trip, and what else was tried.
 - [Reconciling](reconciling.md): after a loss, shards compare sums of their transfers, and rebuild the missing halves by themselves.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.

@@ -51,6 +51,18 @@ Counting them showed two more trips, which limits had nothing to do with.
 | `3600911a`, no limits | 112, 112 | 156, 156 | 182, 179 | 104, 106 |
 | With limits | 110, 118 | 149, 167 | 167, 191 | 101, 111 |
 
+At `61cc73ff`, with 200,000 accounts and 20,000 markets:
+
+| `homeward drill` | p99.9 around the loss | Those that stay | |
+| --- | ---: | ---: | --- |
+| `region-loss --funded --not-after 5s --duration 10s --fault-at 4s --outage 5s` | 481 | 254 | |
+| `payout --duration 12s --fault-at 5s --outage 6s` | 459 | 284 | 17.9 s. The paying market's loop is the limit, even with no bets |
+| The same before the prefetching, on 300,000 accounts | 517 | 397 | 21.4 s, and **it failed** for a wait of 11.4 s |
+| `big-day --funded --scale 0.25 --accounts 20000000 --duration 40s` | 508; 719 | 392; 423 | On its own 5 million accounts and 50,000 markets |
+
+`drill chaos --funded --limits 1 --scale 0.03 --duration 40s --seed 3965289633` **failed** on four busy cores, with a clean audit. It starves South and then kills North, and a bet waited 11.5 s.
+The hot shard's election took 7 s of that. With plain accounts the recovery took 6.6 s. We take it for [a slow majority](bugs/pairs-miss-the-limits.md), which a funded bet must wait for twice.
+
 ## CPU
 **The goal of 60 µs is missed, and these runs cannot show a gain.** Their CPU follows the other work on the machine. The profile is flat: system calls are 14%, waiting for prefetched memory 6%, and nothing else is 4%.
 
