@@ -11,14 +11,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-const (
-	// Go has no priorities: left alone, enough of one token's readers would take the cores from the loop, and the node would lose
-	// its leases. So between two turns a token may bring in workPerTurn calls, and is then not read until the next.
-	workPerTurn = 8 << 10
-	// A refusal counts as refusalWork calls. It costs half of what a decision does, and frees its sender to send another.
-	refusalWork = 32
-)
-
 // inbox is where other goroutines leave events. Each turn takes all of it, but for the writes that must wait in the line, and a backlog of packets.
 type inbox struct {
 	wake   func()
@@ -27,16 +19,15 @@ type inbox struct {
 	mu        sync.Mutex
 	events    node.Events
 	line      *line.Line
-	reads     call.Sorter    // They pass the line.
-	calls     int            // That have come since the last turn.
-	work      map[uint16]int // The same by token, with the refusals.
+	reads     call.Sorter // They pass the line.
+	calls     int         // That have come since the last turn.
+	readers   readers
 	arrivals  arrivals
-	gathering bool          // See node.NextTurn.
-	taken     chan struct{} // Closed by the next swap. Nil unless somebody waits for that.
+	gathering bool // See node.NextTurn.
 }
 
 func newInbox(config *node.Config, wake func()) *inbox {
-	return &inbox{wake: wake, config: config, line: line.New(2 * config.ShardsPerRegion), work: map[uint16]int{}}
+	return &inbox{wake: wake, config: config, line: line.New(2 * config.ShardsPerRegion), readers: newReaders()}
 }
 
 // refusal is for a write that the line has no room for.
@@ -75,13 +66,7 @@ func (in *inbox) addCalls(calls []call.Call) (refused []refusal, taken <-chan st
 	token, admitted := calls[0].Token, len(calls)-len(refused)
 	in.calls += admitted
 	in.wakeForCalls()
-	if in.work[token] += admitted + refusalWork*len(refused); in.work[token] < workPerTurn {
-		return refused, nil
-	}
-	if in.taken == nil {
-		in.taken = make(chan struct{})
-	}
-	return refused, in.taken
+	return refused, in.readers.charge(token, admitted, len(refused))
 }
 
 // settle takes in a turn's effects. It comes before the replies go out, so that a client which has its answer finds the place free.
@@ -127,11 +112,7 @@ func (in *inbox) swap(e *node.Events, clock func() shard.Time) (now shard.Time, 
 		}
 	})
 	e.Slabs = in.reads.AppendTo(e.Slabs)
-	clear(in.work)
-	if in.taken != nil {
-		close(in.taken)
-		in.taken = nil
-	}
+	in.readers.turn()
 	return now, expired
 }
 
@@ -153,4 +134,11 @@ func (h *Host) Line() line.Usage {
 	h.inbox.mu.Lock()
 	defer h.inbox.mu.Unlock()
 	return h.inbox.line.Usage()
+}
+
+// CloseLine is line.Line.Close.
+func (h *Host) CloseLine() {
+	h.inbox.mu.Lock()
+	defer h.inbox.mu.Unlock()
+	h.inbox.line.Close()
 }

@@ -56,11 +56,11 @@ func TestOnlyTheTokenThatIsRefusedWaitsForATurn(t *testing.T) {
 	for len(answers) == 0 {
 		submit(1)
 	}
-	clear(north.inbox.work) // As a turn would.
+	north.inbox.readers.turn()
 	refusals := 1
 	for ; !submit(1); refusals++ {
 	}
-	if mustWait := submit(2); refusals != workPerTurn/refusalWork || mustWait {
+	if mustWait := submit(2); refusals != refusalsPerTurn || mustWait {
 		t.Errorf("a token must wait after %d refusals; another token too: %v", refusals, mustWait)
 	}
 }
