@@ -101,9 +101,10 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.DurationVar(&f.plan.Outage, "outage", 0, "how long it lasts (default a third of the load, up to 15s)")
 	flags.IntVar(&f.plan.History, "history", 0, "place this many `bets` first, at full speed, and retry the oldest during the load")
 	flags.StringVar(&f.plan.From, "from", "", "the older `program` that rolling-upgrade starts from")
+	flags.BoolVar(&f.plan.Unruly, "unruly", false, "send a surge on streams that heed neither credits nor refusals")
 	flags.Float64Var(&f.plan.Times, "times", 0, "make a surge this many times the capacity that is measured first (default by --rate)")
 	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores, and the load keep to the rest if those are as many (default all)")
-	for _, name := range []string{"history", "duration", "capped", "rate", "hot-rate", "markets", "accounts", "at-home", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "times", "from"} {
+	for _, name := range []string{"history", "duration", "capped", "rate", "hot-rate", "markets", "accounts", "at-home", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "times", "unruly", "from"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 

@@ -29,7 +29,7 @@ func hotSurge(p Plan, w load.Workload) Scenario {
 	if p.Times != 0 {
 		return surge(p, w, load.Surge{HotOnly: true})
 	}
-	w.Surge = load.Surge{At: p.FaultAt, For: p.Outage, Times: hotSurgeRate * p.Scale / w.HotRate, HotOnly: true}
+	w.Surge = load.Surge{At: p.FaultAt, For: p.Outage, Times: hotSurgeRate * p.Scale / w.HotRate, HotOnly: true, Unruly: p.Unruly}
 	w.Suspensions = surgeSuspensions
 	return Scenario{Source: w, Surge: w.Surge}
 }
@@ -39,7 +39,7 @@ func hotSurge(p Plan, w load.Workload) Scenario {
 func surge(p Plan, mix load.Workload, s load.Surge) Scenario {
 	const usual = 0.5
 	hotShare := mix.HotRate / mix.Rate
-	s.At, s.For, s.Times = p.FaultAt, p.Outage, cmp.Or(p.Times, usualTimes)/usual
+	s.At, s.For, s.Times, s.Unruly = p.FaultAt, p.Outage, cmp.Or(p.Times, usualTimes)/usual, p.Unruly
 	if s.HotOnly {
 		s.Times = 1 + (s.Times-1)/hotShare
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	Ended func(e *history.Entry, note any)
 	// NoResend gives a request up once every node that got it has refused it.
 	NoResend bool
+	// Unruly has streams ask for no credits, and send whatever their sockets take. They do not hedge.
+	Unruly bool
 	// MaxOpen, if set, replaces the way's own bound on the requests that have no entry yet.
 	MaxOpen int
 

@@ -18,6 +18,8 @@ const (
 	maxBatch = 1024
 	// readAhead is how many answers have their requests fetched from memory together. See takeAnswers.
 	readAhead = 32
+	// mostUnsent is how many bytes an unruly stream gathers while its node does not read.
+	mostUnsent = 64 << 10
 )
 
 var errMalformed = errors.New("the node sent a message that cannot be read")
@@ -63,7 +65,7 @@ func openStream(ss *streams, n *node) *stream {
 
 // send makes an attempt and sets the alarm for its hedge, unless there is no credit for it.
 func (st *stream) send(p *pending, hedging bool) bool {
-	credit, granted := st.credits.take(p, hedging)
+	credit, granted := st.takeCredit(p, hedging)
 	if !granted {
 		return false
 	}
@@ -83,6 +85,13 @@ func (st *stream) send(p *pending, hedging bool) bool {
 		st.seal()
 	}
 	return true
+}
+
+func (st *stream) takeCredit(p *pending, hedging bool) (credit, bool) {
+	if st.sender.options.Unruly {
+		return credit{}, !hedging && len(st.unsent) < mostUnsent
+	}
+	return st.credits.take(p, hedging)
 }
 
 func (st *stream) turn() {
@@ -115,7 +124,7 @@ func (st *stream) failOldest() {
 }
 
 func (st *stream) seal() {
-	if !st.reads {
+	if !st.reads && !st.sender.options.Unruly {
 		st.batch = askForCredits(st.batch)
 	}
 	st.unsent = append(binary.BigEndian.AppendUint32(append(st.unsent, 0), uint32(len(st.batch))), st.batch...)

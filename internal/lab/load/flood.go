@@ -32,8 +32,17 @@ func (w Workload) floodLanes(o *Options) []lane {
 			}
 		}
 	}
-	return []lane{
-		{rows: w.rows, rate: w.Rate + w.Reads, protocol: o.Protocol},
-		{rows: rows, rate: flood.Rate, protocol: o.Protocol, token: o.FloodToken},
+	added := lane{rows: rows, rate: flood.Rate, protocol: o.Protocol, token: o.FloodToken, unruly: surge.Unruly}
+	if added.unruly {
+		added.protocol = leanBets
 	}
+	return []lane{{rows: w.rows, rate: w.Rate + w.Reads, protocol: o.Protocol}, added}
+}
+
+// unrulyLanes leaves a workload's suspensions to the SDK, since lean streams carry only bets.
+func (w Workload) unrulyLanes() []lane {
+	bets, rest := w, w
+	bets.Reads, bets.Suspensions = 0, 0
+	rest.Rate, rest.HotRate, rest.Seed = 0, 0, w.Seed+1
+	return []lane{{rows: bets.rows, rate: bets.surging().Rate, protocol: leanBets, unruly: true}, {rows: rest.rows, rate: rest.surging().Reads}}
 }

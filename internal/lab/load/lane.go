@@ -78,6 +78,7 @@ type lane struct {
 	// connections, if set, spreads the calls of GRPC or JSON over at least so many,
 	// each call in a write of its own, as if from that many clients.
 	connections int
+	unruly      bool // See Surge.
 	beside      bool // It is that of Options.Beside, which no storm repeats.
 }
 
@@ -90,6 +91,8 @@ func (o *Options) lanes() []lane {
 	case Workload:
 		if source.Surge.ByToken {
 			return source.floodLanes(o)
+		} else if source.Surge.Unruly {
+			return source.unrulyLanes()
 		}
 	}
 	source := o.Source.(oneLane)
@@ -137,7 +140,7 @@ func (o *Options) connectSDK(l lane) (*client.Client, error) {
 func (o *Options) leanOptions(l lane, nodes int) lean.Options {
 	senders := o.senders(l)
 	return lean.Options{
-		Way: leanWays[l.protocol], Token: l.token, NoResend: o.NoResend, MaxOpen: o.window, MaxBatch: l.maxBatch, Linger: l.lingerTime(),
+		Way: leanWays[l.protocol], Token: l.token, NoResend: o.NoResend, Unruly: l.unruly, MaxOpen: o.window, MaxBatch: l.maxBatch, Linger: l.lingerTime(),
 		Connections: (l.connections + senders*nodes - 1) / (senders * nodes), Senders: senders,
 	}
 }

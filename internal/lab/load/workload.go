@@ -63,6 +63,8 @@ type Surge struct {
 	Times   float64
 	HotOnly bool // Only the bets on the hot market surge.
 	ByToken bool // What the surge adds comes from a token of its own.
+	// Unruly sends the surge's bets on streams that heed neither credits nor refusals.
+	Unruly bool
 }
 
 // Covers reports whether a moment of the load falls within the surge.
