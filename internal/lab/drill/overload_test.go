@@ -73,7 +73,7 @@ func TestAReportListsASurgesMisses(t *testing.T) {
 	h.Add(&history.Entry{Op: history.Place, Key: history.Key{Market: "north.hot"}, Answered: time.Second, Result: history.OK})
 	var r Report
 	measure(evidence{history: h, end: time.Second, shardsPerHome: 1, surged: load.Surge{For: time.Second}, capacity: 1}).fill(&r)
-	if missed := strings.Join(r.Missed, "; "); !strings.Contains(missed, "90% of the capacity") || strings.Contains(missed, "steady") {
+	if missed := strings.Join(r.Missed, "; "); !strings.Contains(missed, "drained line") || strings.Contains(missed, "steady") {
 		t.Errorf("it missed: %s", missed)
 	}
 }
