@@ -61,6 +61,7 @@ An owner that woke from a long pause could also depose its successor, since it c
 
 ## Going home
 **In a burst.** A node compares the bytes that its logs take now with their average over 20 s. Half as much again is a burst, so one of 2.5 times the peak holds shards back for 12 s, and any load that lasts becomes the usual one.
+The verdict lasts 2 s longer, since the logs also slow down when a burst is too much. In one big day a shard went home in a burst's last and worst second, and we take that for the cause.
 We did not build a limit on the rate, since no node knows what it could carry. A shard also waits while the heir's node is catching up, or the path to it was lately full.
 
 **Over a thin link.** A link that is thin both ways keeps its region behind, and no shard went home over one. But if only the way out is thin, the region keeps up, and its idle links look well.
@@ -122,7 +123,8 @@ So the witness acknowledged them together, and one more turn applied and answere
 
 Bets with deadlines took 79 and 87, and none waited for a second reading of the clocks. None was looked up on disk.
 
-What is left is the lease, and its phase: the election came 236 to 256 ms after the death. We did not build a promise that runs from the owner's last entry instead of its last renewal.
+`region-loss` still misses its 330. One audited run, with 10,000 markets and other work at the lowest priority, had 356.
+What is left is mostly the lease, and its phase: the election came 236 to 256 ms after the death. We did not build a promise that runs from the owner's last entry instead of its last renewal.
 That would gain 22 ms on average, and leave a pause of 150 ms almost no slack.
 
 In a hand-over, we tried naming a partner with the grant. The slowest of 10 seeds stayed at 81 ms, so we did not keep it.

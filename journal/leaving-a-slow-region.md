@@ -40,13 +40,14 @@ A peer keeps a second of frames for a node that is down, and sends them by each 
 For 5 s it then sent that peer one append at a time, which is just when its shards come home. Frames from before its first no longer count.
 
 ## On real processes
-One run each at the peak, with 20,000 markets, on a 32-core machine with other work at the lowest priority. These runs were not audited. Each figure is p99.9 of the worst second, in ms.
+One run each at the peak, with 20,000 markets, on a 32-core machine with other work at the lowest priority. Only `return-in-burst`, with 10,000, was audited. Each figure is p99.9 of the worst second, in ms.
 
 | Drill | The fault | Recovering, and going home |
 | --- | ---: | ---: |
 | `node-starve` | 351 | 143 |
 | `region-starve` | 395 | 127 |
 | `region-thin` | 820, 840 | |
+| `return-in-burst` | 338, and 388 in the burst | 154 |
 | `loss-after-cut`, after a cut of 12 s | 347 | 3,850 |
 
 **`loss-after-cut` misses its limit of 1,800.** The hot shard served again after 1.9 s. Its entrance's line then took 2 s to drain, since its window had faded.

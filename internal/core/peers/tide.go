@@ -16,6 +16,8 @@ type tide struct {
 	present, usual float64       // Moving averages, in bytes a second.
 	loadedFor      time.Duration // Since both were last under burstFloor.
 
+	burstUntil lease.Instant
+
 	logged   int64
 	judgedAt lease.Instant
 }
@@ -32,7 +34,11 @@ func (t *tide) bursting(logged int64, now lease.Instant) bool {
 		// A quiet spell says little of what the cluster can carry, so it counts for no more than quietWeight.
 		follow(&t.usual, rate, elapsed, min(quietWeight+t.loadedFor, usualOver))
 	}
-	return t.present >= burstFloor && 2*t.present > 3*t.usual
+	// The logs also take less when a burst has become too much, and bets wait outside them. That is the worst time for a move.
+	if t.present >= burstFloor && 2*t.present > 3*t.usual {
+		t.burstUntil = now.Add(burstLingers)
+	}
+	return now < t.burstUntil
 }
 
 // follow moves an average over some time towards a sample that held for a part of that. The conversion keeps

@@ -22,14 +22,15 @@ func TestABurstIsALoadThatHasNotLasted(t *testing.T) {
 	}{
 		{"a trickle after silence", burstFloor / 2, time.Second, false},
 		{"the start of the peak", peak, time.Second, true},
-		{"the peak", peak, 4 * time.Second, false},
+		{"the peak", peak, 4*time.Second + burstLingers, false},
 		{"more of it", peak, time.Minute, false},
 		{"a failover", 0, time.Second, false},
 		{"the peak after that", peak, time.Second, false},
 		{"the start of a burst", peak * 5 / 2, averageOver, true},
 		{"10 s of that", peak * 5 / 2, 10 * time.Second, true},
-		{"the peak again", peak, averageOver, false},
-		{"a burst that never ends", peak * 5 / 2, 10 * time.Second, false},
+		{"a second of collapse", peak / 2, time.Second, true},
+		{"the peak again", peak, averageOver + burstLingers/2, false},
+		{"a burst that never ends", peak * 5 / 2, 20 * time.Second, false},
 	} {
 		var got bool
 		for range step.lasts / Beat {

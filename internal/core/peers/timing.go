@@ -80,6 +80,8 @@ const (
 	// usualOver is about the time that the usual load is averaged over. Two and a half times that load is a burst for 12 s.
 	usualOver   = 20 * time.Second
 	quietWeight = 2 * time.Second
+	// burstLingers is how long a burst counts after the logs have slowed down. The longest line has drained by then.
+	burstLingers = 2 * time.Second
 	// floorPeriod is how long a quick sample of a round trip or a sync is remembered, at least. At most it is twice that.
 	floorPeriod = 750 * time.Millisecond
 )
