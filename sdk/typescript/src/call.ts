@@ -1,4 +1,5 @@
 import type { DescMethodUnary, Message } from "@bufbuild/protobuf";
+import type { Agenda } from "./agenda.js";
 import type { Attempt } from "./attempt.js";
 import { otherRegion, type Region } from "./cluster.js";
 import type { Surroundings } from "./connection.js";
@@ -8,7 +9,6 @@ import type { Item } from "./items.js";
 import type { Lane } from "./lanes.js";
 import type { Router } from "./router.js";
 import { onAbort } from "./signals.js";
-import type { Slots } from "./slots.js";
 
 // A failed attempt is repeated after the node's pushback and a random wait, whose range doubles between these bounds.
 const minBackoffMs = 10;
@@ -48,6 +48,8 @@ export interface Plan {
   hedgeAfterMs: number;
   patienceMs: number;
   signal?: AbortSignal;
+  /** Makes what the caller gets, or throws. That saves a bet a second promise. */
+  resultOf(response: object, key: Key | undefined): object;
 }
 
 /** What all of a client's calls share. */
@@ -55,7 +57,7 @@ export interface Shared {
   router: Router;
   hedges: HedgeBudget;
   /** Those that have no result yet. */
-  calls: Slots<Call>;
+  calls: Agenda<Call>;
 }
 
 export const reasons = { closed: "the client was closed", canceled: "the call's signal was aborted" };
@@ -85,9 +87,6 @@ class Leg implements Attempt {
  * region, so a slow shard gets at most two copies however long it holds them.
  */
 export class Call {
-  readonly result: Promise<Message>;
-  private resolve!: (response: Message) => void;
-  private reject!: (error: Error) => void;
   private finished = false;
 
   private north?: Leg;
@@ -101,8 +100,6 @@ export class Call {
   private readonly deadline: number;
   /** By the client's clock. */
   private advanceAt = Number.POSITIVE_INFINITY;
-  /** For the sooner of `advanceAt` and the deadline. A timer costs a tenth of what a bet does, so there is only one. */
-  private timer?: NodeJS.Timeout;
   /** What it has given the pacer. */
   private step?: () => void;
   private readonly surroundings: Surroundings;
@@ -113,11 +110,9 @@ export class Call {
   constructor(
     private readonly shared: Shared,
     private readonly plan: Plan,
+    private readonly resolve: (result: object) => void,
+    private readonly reject: (error: Error) => void,
   ) {
-    this.result = new Promise((resolve, reject) => {
-      this.resolve = resolve;
-      this.reject = reject;
-    });
     this.router = shared.router;
     this.surroundings = shared.router.surroundings;
     this.next = plan.first;
@@ -184,7 +179,11 @@ export class Call {
     const other = this[otherRegion(region)];
     if (other !== undefined && other.sentAt < sentAt && now - sentAt < this.hedgeAfterMs()) other.endpoint.noteBeaten();
     this.finish();
-    this.resolve(response);
+    try {
+      this.resolve(this.plan.resultOf(response, this.plan.key));
+    } catch (error) {
+      this.reject(error as Error);
+    }
   }
 
   legFailed({ region, endpoint }: Leg, error: Error): void {
@@ -218,19 +217,17 @@ export class Call {
 
   private advanceAfter(ms: number, now: number): void {
     this.advanceAt = now + ms;
-    this.setTimer(ms);
+    this.setAlarm(ms);
   }
 
-  /** Node.js keeps a list for each length of timer, so the length is a whole number. */
-  private setTimer(ms: number): void {
-    clearTimeout(this.timer);
-    this.timer = setTimeout(() => this.onTimer(), Math.max(Math.ceil(Math.min(ms, this.deadline - performance.now())), 1));
+  private setAlarm(ms: number): void {
+    this.shared.calls.setAlarm(this.ticket, Math.min(performance.now() + ms, this.deadline));
   }
 
-  private onTimer(): void {
+  onAlarm(): void {
     const leftMs = this.advanceAt - this.surroundings.clock.now();
-    if (this.deadline - performance.now() < 1) this.giveUp("unanswered", `no final answer in ${this.plan.patienceMs} ms`);
-    else if (leftMs >= 1) this.setTimer(leftMs);
+    if (performance.now() >= this.deadline) this.giveUp("unanswered", `no final answer in ${this.plan.patienceMs} ms`);
+    else if (leftMs >= 1) this.setAlarm(leftMs);
     else this.advanceInTurn();
   }
 
@@ -261,7 +258,6 @@ export class Call {
   private finish(): void {
     this.finished = true;
     this.cancelStep();
-    clearTimeout(this.timer);
     this.unlisten?.();
     this.shared.calls.take(this.ticket);
   }

@@ -1,13 +1,7 @@
 import { randomUUID } from "node:crypto";
-import {
-  type DescMessage,
-  type DescMethodUnary,
-  isMessage,
-  type Message,
-  type MessageInitShape,
-  type MessageShape,
-} from "@bufbuild/protobuf";
+import { type DescMessage, type DescMethodUnary, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
+import { Agenda, longestTimerMs } from "./agenda.js";
 import { Call, HedgeBudget, type Plan, reasons, type Shared } from "./call.js";
 import { Clock } from "./clock.js";
 import { type Cluster, type Region, validated } from "./cluster.js";
@@ -42,7 +36,6 @@ import { Pacer } from "./pacer.js";
 import { requireNewFields, usesNewFields } from "./protocol.js";
 import { Router } from "./router.js";
 import { onAbort } from "./signals.js";
-import { Slots } from "./slots.js";
 import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
 
 /** How many suspensions and other stops may be in flight beyond `maxInFlight`. */
@@ -94,7 +87,7 @@ export class Homeward {
     for (const [name, value] of Object.entries({ patienceMs, hedgeAfterMs, maxInFlight })) requireInRange(name, value);
     this.options = { region, patienceMs, hedgeAfterMs, maxInFlight };
     this.router = new Router({ cluster: validated(cluster), clock: new Clock(), pacer: new Pacer() }, hedgeAfterMs);
-    this.shared = { router: this.router, hedges: new HedgeBudget(), calls: new Slots() };
+    this.shared = { router: this.router, hedges: new HedgeBudget(), calls: new Agenda() };
   }
 
   /**
@@ -104,9 +97,13 @@ export class Homeward {
    *
    * @throws {InDoubtError} if it has no final answer in time.
    */
-  async placeBet(bet: MessageInitShape<typeof PlaceBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    const request = withRequestId(PlaceBetRequestSchema, bet);
-    return receipt(await this.write(BetService.method.placeBet, request, options), keyOf(request));
+  placeBet(bet: MessageInitShape<typeof PlaceBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
+    try {
+      const request = withRequestId(PlaceBetRequestSchema, bet);
+      return this.start(this.plan(BetService.method.placeBet, request, keyOf(request), receipt, options)) as Promise<Receipt>;
+    } catch (error) {
+      return Promise.reject(error);
+    }
   }
 
   /**
@@ -248,6 +245,7 @@ export class Homeward {
   close(): void {
     this.closing.abort();
     for (const call of this.shared.calls.takeAll()) call.giveUp("closed", reasons.closed);
+    this.shared.calls.stop();
     this.router.close();
     this.router.surroundings.clock.stop();
   }
@@ -260,7 +258,7 @@ export class Homeward {
     options?: CallOptions,
   ): Promise<MessageShape<O>> {
     try {
-      const plan = this.plan(method, init, key, options);
+      const plan = this.plan(method, init, key, asItIs, options);
       const heldBack = !this.mayUseNewFields && isMessage(plan.request) && usesNewFields(plan.request);
       return (heldBack ? this.startOnceUpgraded(plan) : this.start(plan)) as Promise<MessageShape<O>>;
     } catch (error) {
@@ -272,6 +270,7 @@ export class Homeward {
     method: DescMethodUnary<I>,
     init: MessageInitShape<I>,
     key: Key | undefined,
+    resultOf: Plan["resultOf"],
     { signal, patienceMs = this.options.patienceMs, hedgeAfterMs = this.options.hedgeAfterMs }: CallOptions = {},
   ): Plan {
     requireInRange("patienceMs", patienceMs);
@@ -287,10 +286,10 @@ export class Homeward {
     const about = key ?? keyOf(init);
     const first = this.options.region ?? homeOf(about);
     const book = String(about.market || about.account);
-    return { method, request, lane: laneOf(request), key, mayBeHalfMade, first, book, hedgeAfterMs, patienceMs, signal };
+    return { method, request, lane: laneOf(request), key, mayBeHalfMade, first, book, hedgeAfterMs, patienceMs, signal, resultOf };
   }
 
-  private async startOnceUpgraded(plan: Plan): Promise<Message> {
+  private async startOnceUpgraded(plan: Plan): Promise<object> {
     const { signal, patienceMs, hedgeAfterMs } = plan;
     const began = performance.now();
     requireNewFields(await this.read(ClusterService.method.getStatus, {}, { signal, patienceMs, hedgeAfterMs }));
@@ -299,17 +298,21 @@ export class Homeward {
     return this.start({ ...plan, patienceMs: Math.max(1, patienceMs - (performance.now() - began)) });
   }
 
-  private start(plan: Plan): Promise<Message> {
+  private start(plan: Plan): Promise<object> {
     if (this.shared.calls.size >= this.options.maxInFlight + (plan.lane === "stops" ? stopsBeyondBusy : 0)) {
       throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
     }
-    return new Call(this.shared, plan).result;
+    return new Promise((resolve, reject) => new Call(this.shared, plan, resolve, reject));
   }
 
   private requireOpen(signal: AbortSignal | undefined): void {
     if (this.closing.signal.aborted) throw stopped("closed");
     if (signal?.aborted) throw stopped("canceled");
   }
+}
+
+function asItIs(response: object): object {
+  return response;
 }
 
 function stopped(failure: keyof typeof reasons): HomewardError {
@@ -342,9 +345,7 @@ function receipt({ record, durableIn }: Partial<Receipt>, key: Key): Receipt {
   return { record, durableIn: durableIn ?? [] };
 }
 
-/** Node.js fires a longer timer at once. */
-const maxOption = 2 ** 31 - 1;
-
 function requireInRange(name: string, value: number): void {
-  if (!(value > 0 && value <= maxOption)) throw new RangeError(`${name} is ${value}: it must be above 0, and at most ${maxOption}`);
+  if (!(value > 0 && value <= longestTimerMs))
+    throw new RangeError(`${name} is ${value}: it must be above 0, and at most ${longestTimerMs}`);
 }

@@ -8,7 +8,7 @@ const maxUses = 2 ** 26;
  * So all that had passed through it would outlive the young generation, and the collector's pauses would be several times as long.
  */
 export class Slots<T> {
-  private readonly things: (T | undefined)[] = [];
+  protected readonly things: (T | undefined)[] = [];
   /** A ticket is the number of a slot, plus `maxSlots` for each time that it was used before. So an old one takes nothing. */
   private readonly tickets: number[] = [];
   private readonly free: number[] = [];
@@ -28,7 +28,7 @@ export class Slots<T> {
   }
 
   take(ticket: number): T | undefined {
-    const slot = ticket % maxSlots;
+    const slot = this.slotOf(ticket);
     const thing = this.things[slot];
     if (thing === undefined || this.tickets[slot] !== ticket) return undefined;
     this.things[slot] = undefined;
@@ -38,5 +38,9 @@ export class Slots<T> {
 
   takeAll(): T[] {
     return this.tickets.flatMap((ticket) => this.take(ticket) ?? []);
+  }
+
+  protected slotOf(ticket: number): number {
+    return ticket - Math.floor(ticket / maxSlots) * maxSlots;
   }
 }
