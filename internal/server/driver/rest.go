@@ -37,6 +37,8 @@ type rests struct {
 	period   period
 	neededAt time.Time // When that period last was.
 	wanted   period    // By the last window. It takes two in a row to lengthen the period, so that one long turn does not.
+	// strained is true while the loop works for most of its time. It then has an aide, which lowers that share.
+	strained bool
 
 	windowAt time.Time
 	working  time.Duration // In this window.
@@ -62,6 +64,7 @@ func (r *rests) review(now time.Time) {
 		return
 	}
 	needed := r.needed(now, window)
+	r.strained = r.worksFor(oneBeatFrom, window, r.strained)
 	switch {
 	case needed >= r.period:
 		r.period, r.neededAt = max(r.period, min(needed, r.wanted)), now
@@ -78,22 +81,24 @@ func (r *rests) needed(now time.Time, window time.Duration) period {
 	if !wokenLate {
 		r.promptAt = now
 	}
-	// A rest lowers the share by itself, so less is needed to keep one than to begin it.
-	busyFor := func(p period, percent int) bool {
-		if r.period >= p {
-			percent = percent * 3 / 4
-		}
-		return 100*r.working > time.Duration(percent)*window
-	}
 	switch {
 	case wokenLate && now.Sub(r.promptAt) >= starvedAfter:
 		return twoBeats
-	case wokenLate, busyFor(oneBeat, oneBeatFrom):
+	case wokenLate, r.worksFor(oneBeatFrom, window, r.period >= oneBeat):
 		return oneBeat
-	case busyFor(halfBeat, halfBeatFrom):
+	case r.worksFor(halfBeatFrom, window, r.period >= halfBeat):
 		return halfBeat
 	}
 	return atOnce
+}
+
+// worksFor reports whether the loop has worked for a share of the window. A remedy
+// lowers that share by itself, so less is needed to keep one than to begin it.
+func (r *rests) worksFor(percent int, window time.Duration, remedied bool) bool {
+	if remedied {
+		percent = percent * 3 / 4
+	}
+	return 100*r.working > time.Duration(percent)*window
 }
 
 // nextMultiple returns when the wall clock next shows a multiple of period. It aims a little beyond, so that the node finds its beat begun.

@@ -41,22 +41,27 @@ func each(n, count int, do func(i int)) {
 	}
 	var next atomic.Int64
 	var panicked atomic.Pointer[any]
-	work := func() {
+	var unfinished sync.WaitGroup
+	unfinished.Add(n)
+	guarded := func(i int) {
+		defer unfinished.Done()
 		defer func() {
 			if p := recover(); p != nil {
 				panicked.CompareAndSwap(nil, &p)
 			}
 		}()
+		do(i)
+	}
+	work := func() {
 		for i := next.Add(1) - 1; int(i) < n; i = next.Add(1) - 1 {
-			do(int(i))
+			guarded(int(i))
 		}
 	}
-	var others sync.WaitGroup
 	for range count - 1 {
-		others.Go(work)
+		go work()
 	}
 	work()
-	others.Wait()
+	unfinished.Wait()
 	if p := panicked.Load(); p != nil {
 		panic(*p)
 	}

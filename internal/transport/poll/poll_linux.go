@@ -175,6 +175,13 @@ func (p *Poller) setTimer(timer uintptr) {
 	}
 }
 
+// ReadAhead reads the sockets once, on any goroutine, so that the next Wait has less to do. That Wait meets any failure again.
+func (p *Poller) ReadAhead() {
+	if more, _ := p.readReady(); more {
+		p.Wake()
+	}
+}
+
 // readReady reads the sockets that have bytes, and reports whether it may have left some.
 func (p *Poller) readReady() (more bool, _ error) {
 	p.mu.Lock()

@@ -45,3 +45,6 @@ func (p *Poller) Wake() {
 
 // Close frees the poller.
 func (*Poller) Close() {}
+
+// ReadAhead does nothing, since each socket has a goroutine.
+func (*Poller) ReadAhead() {}

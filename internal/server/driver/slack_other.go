@@ -1,7 +1,0 @@
-//go:build !linux
-
-package driver
-
-import "time"
-
-func relaxTimers(time.Duration) error { return nil }
