@@ -148,6 +148,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Rests](rests.md): fewer turns while CPU is short, and what else ended the big day's collapse.
 - [The start of a surge](the-start-of-a-surge.md): what a stream is promised, and a queue for reads.
 - [The periods of turns](periods-of-turns.md): how a busy loop batches, and what else was tried on it.
+- [The aide](the-aide.md): what a strained loop leaves to another goroutine, and a lane for each forwarder.
 - [Where the time goes](where-the-time-goes.md) on the big day, phase by phase.
 - [The line](the-line.md): where an excess waits, and what it replaced.
 - [Places and turns](places-and-turns.md): what meters bulk changes.
