@@ -61,7 +61,7 @@ func startCluster(trials []trial) (_ *cluster, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	defer cancel()
 	dev := rig.Defaults()
-	options := rig.Options{Dir: c.dir, Nodes: *nodes, RTT: dev.RTT, WitnessRTT: dev.WitnessRTT}
+	options := rig.Options{Dir: c.dir, Nodes: *nodes, RTT: dev.RTT, WitnessRTT: dev.WitnessRTT, PlainAccounts: "always"}
 	options.TLS = !slices.ContainsFunc(trials, func(t trial) bool { return t.far })
 	if options.Binary, err = filepath.Abs(*program); err != nil {
 		return nil, err

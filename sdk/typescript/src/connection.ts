@@ -1,9 +1,9 @@
-import type { DescMethodUnary, Message } from "@bufbuild/protobuf";
+import { type DescMethodUnary, fromBinary, type Message } from "@bufbuild/protobuf";
 import { EmptySchema } from "@bufbuild/protobuf/wkt";
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import type { Address } from "./address.js";
-import { type Attempt, attemptTimeoutMs } from "./attempt.js";
+import type { Attempt } from "./attempt.js";
 import type { Clock } from "./clock.js";
 import type { Cluster } from "./cluster.js";
 import { decode } from "./decode.js";
@@ -12,11 +12,10 @@ import { ClusterService, type GetStatusResponse } from "./gen/homeward/v1/cluste
 import type { Carrier } from "./items.js";
 import type { Lane } from "./lanes.js";
 import type { Pacer } from "./pacer.js";
-import { Session } from "./session.js";
+import { maxResponseBytes, Session } from "./session.js";
 import { Stream } from "./stream.js";
+import { callUnary } from "./unary.js";
 
-/** Far above the largest page that a node sends. */
-const maxResponseBytes = 64 << 20;
 /** A connection that is not yet open needs up to four round trips for a status, and each may take 600 ms. */
 const statusTimeoutMs = { open: 2000, opening: 5000 };
 
@@ -119,9 +118,9 @@ export class Connection {
   }
 
   private async callAlone(method: DescMethodUnary, request: Message): Promise<Message> {
-    const { message } = await this.transport.unary({ ...method, output: EmptySchema }, undefined, attemptTimeoutMs, undefined, request);
+    const bytes = await callUnary(this.session, this.surroundings.cluster.token, method, request);
     this.answers++;
     if (this.lane === "calls") await this.surroundings.pacer.turn(); // Many pages may come in one turn, and would hold the event loop.
-    return decode(method.output, message);
+    return decode(method.output, fromBinary(EmptySchema, bytes));
   }
 }

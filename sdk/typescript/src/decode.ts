@@ -1,4 +1,4 @@
-// Answers are taken from Connect as an Empty, which keeps their bytes, and are decoded here when their turn comes.
+// Answers are first taken for an Empty, which keeps their bytes, and are decoded here when their turn comes.
 // The library takes four times as long over a bet's record, which is most of what a client ever decodes. So this
 // file reads the fields that those have, and leaves any message that has another to the library.
 import { type DescMessage, fromBinary, type Message, type MessageShape, toBinary } from "@bufbuild/protobuf";

@@ -3,6 +3,8 @@ import type { Address } from "./address.js";
 
 /** What a node may send in one round trip. At 600 ms, that is some 200,000 records a second. Node.js would allow 64 KiB, and never more. */
 const windowBytes = 16 << 20;
+/** Far above the largest page that a node sends. */
+export const maxResponseBytes = 64 << 20;
 /** Beyond this, Node.js refuses new calls. It counts what waits to be sent, and at times what has just arrived. */
 const sessionMegabytes = 256;
 

@@ -47,7 +47,12 @@ test("an answer that a proxy has cut short, or made up, leaves a write in doubt"
     stream.respond({ "content-type": "application/grpc+proto" });
     stream.end(Buffer.from([0, 0, 0, 0, 9, 1]));
   };
-  for (const answer of [cutShort, (stream: ServerHttp2Stream) => stream.respond({ ":status": 403 }, { endStream: true })]) {
+  const okButCutShort = (stream: ServerHttp2Stream) => {
+    stream.respond({ "content-type": "application/grpc+proto" }, { waitForTrailers: true });
+    stream.on("wantTrailers", () => stream.sendTrailers({ "grpc-status": "0" })).end(Buffer.from([0, 0, 0, 0, 9, 10, 0]));
+  };
+  const forbidden = (stream: ServerHttp2Stream) => stream.respond({ ":status": 403 }, { endStream: true });
+  for (const answer of [cutShort, okButCutShort, forbidden]) {
     const { homeward } = await startNode(t, (stream) => stream.resume().on("end", () => stream.closed || answer(stream)));
     await assert.rejects(homeward.deposit({ account: "north.ana", requestId: "d1", amount: 1n }, { patienceMs: 1000 }), InDoubtError);
   }
