@@ -63,7 +63,7 @@ func (b *book) complete() bool { return !b.applied.partial() && !b.doubtful }
 
 // suspects returns the applied entries after a given one that may be linked under a tag.
 func (b *book) suspects(tag Tag, after uint64) Span {
-	return b.keys.where(tag).extend(b.missing()).Intersect(Span{after + 1, b.applied.entry})
+	return b.keys.where(tag, after).extend(b.missing()).Intersect(Span{after + 1, b.applied.entry})
 }
 
 // books holds the markets that are in memory: every resident one, and a cache of the rest.

@@ -21,7 +21,7 @@ func TestALargeLayerIsMadeBeforeItIsNeeded(t *testing.T) {
 		}
 	}
 	for i, tag := range tags {
-		if f.where(tag).Empty() {
+		if f.where(tag, 0).Empty() {
 			t.Fatalf("it has lost key %d", i)
 		}
 	}

@@ -163,8 +163,8 @@ func (c *calls) readFor(kind replica.ReadKind, batch *lookup) *replica.Read {
 		ReadFrom(ledger.Batches)
 	}
 	jobs := make([]job, len(batch.calls))
-	for i := range batch.calls {
-		switch req := &batch.calls[i].Request; {
+	for i, q := range prefetched(c.ledger, batch.calls) {
+		switch req := &q.Request; {
 		case req.Op != schema.Read:
 			jobs[i] = c.ledger.Search(req)
 		case req.OnStatement():
@@ -198,8 +198,8 @@ func (c *calls) readFor(kind replica.ReadKind, batch *lookup) *replica.Read {
 		l := &c.lookups[kind]
 		l.running = slices.DeleteFunc(l.running, func(other *lookup) bool { return other == batch })
 		l.timed(len(jobs), c.now.Since(began))
-		for i := range batch.calls {
-			switch q := &batch.calls[i]; j := jobs[i].(type) {
+		for i, q := range prefetched(c.ledger, batch.calls) {
+			switch j := jobs[i].(type) {
 			case *ledger.Query:
 				if view, err := c.ledger.ConcludeQuery(j); errors.Is(err, shardlog.ErrArchived) {
 					c.lookUpBy(replica.ReadStoredPage, q)

@@ -106,7 +106,6 @@ func (q *queued) read(ref call.Ref, since lease.Instant) {
 // callGroup is scratch space for the calls that are started together.
 type callGroup struct {
 	calls [ledger.GroupSize]queued
-	keys  [ledger.GroupSize]*schema.Key
 	count int
 }
 
@@ -114,10 +113,8 @@ func (g *callGroup) full() bool { return g.count == len(g.calls) }
 
 // add returns the place for one more call.
 func (g *callGroup) add() *queued {
-	q := &g.calls[g.count]
-	g.keys[g.count] = &q.Request.Key
 	g.count++
-	return q
+	return &g.calls[g.count-1]
 }
 
 // fill adds as many of a run's calls as fit, and returns how many that was.
@@ -133,7 +130,7 @@ func (g *callGroup) fill(r *run) int {
 func (g *callGroup) prefetch(books *ledger.Ledger) ([]queued, []uint64) {
 	n := g.count
 	g.count = 0
-	return g.calls[:n], books.Prefetch(g.keys[:n])
+	return g.calls[:n], prefetchCalls(books, g.calls[:n])
 }
 
 func (c *calls) queued() (n int) {
