@@ -35,6 +35,19 @@ A single node with a thin uplink is still relayed around before it counts as slo
 
 On a narrow path an owner may seal one bet to an entry: the hot shard made 3,300 entries in 300 ms. We did not give those a least size.
 
+## No detour for a slow node
+A node that had found all of its links slow went on trying the way round by the third site, about once a second, and so did its peers. That way leaves by the same uplink, so each try only queued more on it.
+If a second fault then made that node the only relay, the queue alone took 4 to 13 s. These are the longest stalls in `1+1+1/uplink-thin@north-1/one-way-cut@south:witness`.
+
+| | Seeds over 10 s | The worst, in s |
+| --- | ---: | ---: |
+| Before | 2 of 12 | 20 |
+| A new path begins with no old frames | 1 of 16 | 10.2 |
+| **No detour by the third site, unless the link is cut** | 0 of 24 | 4.8 |
+| Both, and the node's own bets give way to what it relays | 0 of 16 | 5.2 |
+
+With `cut@south:witness` as the second fault, the worst of 24 seeds is 9.2 s.
+
 ## A false narrow path
 A peer keeps a second of frames for a node that is down, and sends them by each new path. The node that had just started took those for a queue.
 For 5 s it then sent that peer one append at a time, which is just when its shards come home. Frames from before its first no longer count.

@@ -30,6 +30,8 @@ Relayed bets and entries are dropped while the witness's link is late. Frames th
 | So do relayed heartbeats | 1 of 48, the same one |
 | **Data gives way to 100 ms, and a cut link is not loaded** | 0 of 160, and with other timings 0 of 300 |
 
+At first a frame that gave way left no trace. Its path then looked well, and `1+1+1/uplink-thin@witness-1/one-way-cut@north:south` stalled in 8 of 12 seeds. Its stamp is now kept.
+
 ## Test
 `TestADetourByAThinWitnessCostsNoBetInAnySeed`, with 256 seeds.
 

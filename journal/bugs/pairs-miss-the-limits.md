@@ -14,7 +14,7 @@ Every single fault passes, and no pair that leaves a majority of sound parts is 
 | `moves` | The shard changes owner three times for one fault. One cell |
 | `no-end` | Either of those, and the shard had taken no bet two minutes after the second fault. Six cells, all of them catch-ups through a thin uplink |
 Much of what the tables below call queued already was [our own doing, and is mended](a-narrow-path-is-flooded.md). Their figures are from before that.
-Which cells miss `stall` in the seed that CI plays is a matter of dice. Those whose only relay is behind a thin uplink do in 3 to 10 of 24 seeds, in `f1015449` too.
+Which cells miss `stall` in the seed that CI plays is a matter of dice. Those whose only relay is behind a thin uplink did in 3 to 10 of 24 seeds, and [now do in none](../leaving-a-slow-region.md#no-detour-for-a-slow-node).
 Stalls beside a starved region had [two more causes, which are mended](an-idle-path-to-a-starved-node.md).
 
 ## Cause

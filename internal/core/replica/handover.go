@@ -308,11 +308,13 @@ func (t *tenure) handOverLog() *parting {
 		return p.held() == t.log.last && t.group.answering(p.peer) && !p.standing.Stalled &&
 			t.group.members.IsVoter(p.node) // A learner cannot stand.
 	}
-	heir := t.followers.best(func(p *progress) bool { return p.fit && t.followers.sitePrompt(p.node.Site()) })
+	heir := t.followers.best(func(p *progress) bool {
+		return p.fit && (t.followers.sitePrompt(p.node.Site()) || !regionMayGetReady && !trimmedPast(t, p))
+	})
 	if heir != nil && !hasLog(heir) {
 		heir = nil // Another may have the log a moment sooner, but would only hand over again.
 	}
-	if heir == nil && !(patient && regionMayGetReady) {
+	if heir == nil && !patient {
 		heir = t.followers.best(func(p *progress) bool { return hasLog(p) && p.fit })
 	}
 	if heir != nil && t.followers.couldElect() {
@@ -335,10 +337,12 @@ func (t *tenure) handOverLog() *parting {
 // or slow, or if it lacks entries that this leader has trimmed, and so must wait for the heir to send it those.
 func mayGetReady(t *tenure, region topology.Site) bool {
 	return t.group.members.Everyone(func(n topology.NodeID) bool {
-		p := t.followers.of(n)
-		trimmedPast := t.group.answering(p.peer) && max(p.match, p.standing.End.Index) < t.log.base.Index
-		return n.Site() != region || t.group.node(n).Prompt() && !trimmedPast
+		return n.Site() != region || t.group.node(n).Prompt() && !trimmedPast(t, t.followers.of(n))
 	})
+}
+
+func trimmedPast(t *tenure, p *progress) bool {
+	return t.group.answering(p.peer) && max(p.match, p.standing.End.Index) < t.log.base.Index
 }
 
 // awaitsWillingHeir reports whether only slow replicas have a witness's log, while one that is well is about to. The slow

@@ -22,12 +22,7 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			const symptom = "decided no bet for"
-			if cause == "a laggard is needed" {
-				if knownissue.BelowRequirement(t, "a-backlog-needs-its-bandwidth", symptom) {
-					return
-				}
-			} else if knownissue.StillFails(t, "pairs-miss-the-limits", symptom) {
+			if cause == "a laggard is needed" && knownissue.BelowRequirement(t, "a-backlog-needs-its-bandwidth", "decided no bet for") {
 				return
 			}
 			for seed := range uint64(16) { // Not all miss, and any change to the node deals them anew.
