@@ -1,6 +1,6 @@
 # Three SDKs, and one set of scenarios
 
-2027-01-08. This stands, but for TypeScript's 32 steps in a turn: see [what replaced them](steady-sdks.md).
+2027-01-08. This stands, but for TypeScript's 32 steps in a turn: see [what replaced them](steady-sdks.md). Both SDKs have since gained [entrances and speed](fast-sdks.md).
 
 - **Decision:** TypeScript and Java get SDKs of their own, on Connect and grpc-java. They hedge, retry and batch, and leave Go's routing by shard and its windows out.
   One Go test drives all three through a small program each.
@@ -9,7 +9,7 @@
 
 ## The problem
 Only Go's SDK got a bet through a region's loss in time. A client that waits on a dead node until its patience ends then resolves the bet, and so aborts one that the other region
-would have taken at once. The current figures are on [the page](../docs/sdks.md#when-a-region-is-lost). Every run here shared its machine with other work, at load averages of 20 to 120 on 32 cores.
+would have taken at once. The current figures are on [the page](../docs/performance.md#the-sdks). Every run here shared its machine with other work, at load averages of 20 to 120 on 32 cores.
 
 ## What they keep of the Go SDK
 | Kept | Left out, and why |
