@@ -70,6 +70,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Switches that are off](switches.md): what each gains, and why it is not the default.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [Three SDKs](three-sdks.md), one set of scenarios, and installs that need no tag.
+- [Fast SDKs](fast-sdks.md): each keeps the cluster's pace, and sends no second copy of a line.
 - [Steady SDKs](steady-sdks.md): a stop waits for nothing, and no SDK assumes a near node or an idle program.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 - [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop. [The alerts go by it too](alerts-from-the-diagnosis.md).
