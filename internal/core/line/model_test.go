@@ -34,9 +34,10 @@ type model struct {
 	path     time.Duration // The true one. The line knows only what tell has said.
 	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
 	atOwner  bool          // The queue is an owner's own, so busy markets take turns too. At a disk or a link they do not.
+	byShard  bool          // Each shard has a queue, and they always take turns, as they do for a loop or for cores.
 	stopped  []uint32      // The shards that have no owner.
 
-	queues                           [4]fifo.Queue[write] // Two for each token.
+	queues                           [modelShards]fifo.Queue[write] // Two for each token, or one for each shard.
 	served, turnOf                   int
 	onPath, onFarPath, onDisk, stuck fifo.Queue[write]
 	serial                           int
@@ -202,10 +203,14 @@ func (m *model) turn() {
 	for m.onDisk.Len() > 0 && m.now-m.onDisk.At(0).left >= time.Second {
 		reply(m.onDisk.Pop(), call.OK)
 	}
-	for _, queue := range []*fifo.Queue[write]{&m.stuck, &m.queues[0], &m.queues[1], &m.queues[2], &m.queues[3]} {
+	expire := func(queue *fifo.Queue[write]) {
 		for queue.Len() > 0 && m.now-queue.At(0).left > holdFor {
 			reply(queue.Pop(), call.Unavailable)
 		}
+	}
+	expire(&m.stuck)
+	for i := range m.queues {
+		expire(&m.queues[i])
 	}
 	for range min(m.inThisMillisecond(m.capacity), m.queued()) {
 		w := m.nextQueue().Pop()
@@ -234,6 +239,8 @@ func (m *model) turn() {
 func (m *model) dispatch(w write) {
 	if slices.Contains(m.stopped, uint32(w.slot)) {
 		m.stuck.Push(w)
+	} else if m.byShard {
+		m.queues[w.slot].Push(w)
 	} else if token := w.Caller.(*client).token; w.busy {
 		m.queues[2*token+1].Push(w)
 	} else {
@@ -249,7 +256,7 @@ func (m *model) queued() (n int) {
 }
 
 func (m *model) nextQueue() (oldest *fifo.Queue[write]) {
-	for m.served++; m.served%2 == 0; {
+	for m.served++; m.served%2 == 0 || m.byShard; {
 		if m.turnOf++; m.queues[m.turnOf%len(m.queues)].Len() > 0 {
 			return &m.queues[m.turnOf%len(m.queues)]
 		}
