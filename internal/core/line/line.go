@@ -42,7 +42,6 @@ type Line struct {
 
 	unanswered map[uint16]int // By token.
 	borrowers  int
-	crowding   crowding
 	supply     supply
 	silent     []uint32
 	tidiedAt   time.Duration
@@ -113,7 +112,6 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 		}
 	}
 	l.borrowers = max(l.borrowers, 1)
-	l.crowding = l.judgeCrowding(now)
 	send := func(from *queue, writes int) {
 		for writes > 0 {
 			slab := from.take(writes)
@@ -129,7 +127,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 		if g.waiting > 0 {
 			l.updateQueues(g, giveUp)
 			g.resize(l.now, l.borrowers, l.supply.Allowance)
-			g.shareOut(now, l.crowding, send)
+			g.shareOut(now, send)
 		}
 		g.noteLines(now)
 	}

@@ -171,16 +171,12 @@ func (g *gate) resize(now time.Duration, borrowers, allowance int) {
 //
 // A queue can always have its share and its spare places, even if others have filled the window. That overdraws the window for a moment,
 // and those who are over their shares then wait for longer. So no place lies idle in a reserve.
-func (g *gate) shareOut(now time.Duration, c crowding, send func(q *queue, writes int)) {
+func (g *gate) shareOut(now time.Duration, send func(q *queue, writes int)) {
 	surging := slices.MaxFunc(g.senders, func(a, b *sender) int { return cmp.Compare(a.waiting, b.waiting) })
 	var hungry []*queue
 	for _, s := range g.senders {
 		share := max(g.shareOf(s, surging)/len(s.queues), 1)
 		for _, q := range s.queues {
-			if c.places > 0 && s.token == c.token && q.waiting > 0 && (q.spare.overloaded || q.floods(now)) {
-				send(q, min(q.waiting, c.places-q.sent))
-				continue
-			}
 			if g.unanswered() <= g.size {
 				send(q, q.waiting)
 				continue
@@ -191,13 +187,10 @@ func (g *gate) shareOut(now time.Duration, c crowding, send func(q *queue, write
 			}
 		}
 	}
-	for g.sent < g.size && len(hungry) > 0 {
+	for g.sent < g.size && g.waiting > 0 {
 		g.turn++
-		at := g.turn % len(hungry)
-		q := hungry[at]
-		if send(q, min(q.waiting, g.size-g.sent, perTurn)); q.waiting == 0 {
-			hungry = slices.Delete(hungry, at, at+1)
-		}
+		q := hungry[g.turn%len(hungry)]
+		send(q, min(q.waiting, g.size-g.sent, perTurn))
 	}
 }
 

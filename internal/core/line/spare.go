@@ -20,7 +20,6 @@ type spare struct {
 	// overloaded is true from when late answers have used up the places of a flood, until the queue has had no line for a horizon.
 	overloaded bool
 	waitedAt   time.Duration
-	queued     time.Duration // That of the last answer.
 }
 
 func (s *spare) fade(now, horizon time.Duration) {
@@ -31,7 +30,7 @@ func (s *spare) fade(now, horizon time.Duration) {
 // answered takes writes that left the line together and queued for so long beyond it. So many of their answers were final.
 func (s *spare) answered(now, horizon, queued time.Duration, writes, final int, floods bool) {
 	s.fade(now, horizon)
-	s.recent, s.queued = s.recent+placesOf(final), queued
+	s.recent += placesOf(final)
 	switch allowed := queueingIf(s.overloaded); {
 	case queued > mostQueueing:
 		s.places = max(s.places-sparePerAnswer*placesOf(writes), 0)
