@@ -16,7 +16,7 @@ const (
 	// for 5 s, and a little for chance. None of its bets may be refused, or wait over mildLimit.
 	mildExcess = 1050 * time.Millisecond
 	mildLimit  = 1500 * time.Millisecond
-	// Any surge must have leastDecided of the capacity decided, and leave leastTimely of the others' bets in time.
+	// A larger one must have leastDecided of the capacity decided. Any must leave leastTimely of the others' bets in time.
 	leastDecided, leastTimely = 0.9, 0.99
 	// normalLimit counts from when the last of the surge's own bets is answered.
 	normalLimit = 2 * time.Second
@@ -48,7 +48,8 @@ type SurgeReport struct {
 	// Nil if that was in the last second of the load.
 	BackToNormal *float64 `json:"back_to_normal_s"`
 
-	length time.Duration
+	length  time.Duration
+	hotOnly bool
 }
 
 // surgeMeter gathers a SurgeReport.
@@ -130,6 +131,7 @@ func (s *surgeMeter) report(capacity float64) *SurgeReport {
 		RefusedSuspensions:    s.suspensions.offered - s.suspensions.decided,
 		Drained:               seconds(max(s.lastTold-end, 0)),
 		length:                end - s.At,
+		hotOnly:               s.HotOnly,
 	}
 	if r.Refused > 0 {
 		r.RefusedP999 = new(s.refused.summary().P999)
@@ -157,7 +159,7 @@ func (r *SurgeReport) misses(handovers int) (misses []string) {
 	if excess <= mildExcess.Seconds() {
 		missIf(r.Refused > 0, "no refusal in a mild surge: %d bets were refused", r.Refused)
 		missIf(r.ToldMax > milliseconds(mildLimit), "1.5 s in a mild surge: a bet waited %.0f ms", r.ToldMax)
-	} else {
+	} else if !r.hotOnly { // The capacity is that of all shards together, which one market cannot use.
 		missIf(r.DecidedPerS < leastDecided*r.CapacityPerS, "90%% of the capacity: %.0f%% of it was decided in the surge", 100*r.DecidedPerS/r.CapacityPerS)
 	}
 	if share := r.OthersTimelyShare; share != nil {
