@@ -1,6 +1,6 @@
 # The line
 
-2027-01-10. **Stands.** It replaces [credits](credits.md), [places](places-and-turns.md), the turns of batches, the shedding of sockets, the growing pushback, the rests after refusals and the owner's refusal of writes that stood for 1.5 s. Their code was last at `3e7665db`.
+2027-01-10. **Stands,** but [only a flood is now held tight](a-line-that-fed-itself.md). It replaces [credits](credits.md), [places](places-and-turns.md), the turns of batches, the shedding of sockets, the growing pushback, the rests after refusals and the owner's refusal of writes that stood for 1.5 s. Their code was last at `3e7665db`.
 
 - **Decision:** an excess waits in order, as bytes, at the node where it entered. Each shard has a window, and the tail is refused beyond 2 s.
 - **The number:** see [the measurements](#measured).
@@ -49,7 +49,7 @@ In the model, at 1.2 times capacity for 5 s nothing is refused, and no write wai
 | `token-surge --times 3` | | | Did not finish in the time that we gave it. In a void run on a busy machine, 28% of the other token's bets were in time |
 
 At 1.2 times the median wait was 92 ms. So the excess did not spread: some shard, probably the hot one, bore all of it, and its 2 s were soon used. The model's shards are all alike.
-[The big day](where-the-time-goes.md) shows the same.
+[The big day](where-the-time-goes.md) shows the same. "Decided" here includes the line that the surge left behind, and so is too high. [Later runs](a-line-that-fed-itself.md#measured).
 
 ## When to decide again
 If entrances still wait very unequally. The owner would then have to take forwarded writes by their age.

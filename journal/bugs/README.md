@@ -12,6 +12,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
+- [The busiest shard bears an overload](the-busiest-shard-bears-an-overload.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [On busy machines, the limits on time are missed](busy-machines-miss-the-limits.md)

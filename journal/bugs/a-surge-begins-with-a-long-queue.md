@@ -7,10 +7,11 @@ Under [credits](../credits.md), in [four runs](../the-start-of-a-surge.md) of `d
 
 ## Cause
 A node lends 8,192 places without proof, so that a burst which it can carry does not wait. It cannot tell that from a surge until answers are late.
-If the cluster decides 20,000 bets a second, those places alone are 400 ms of work, and the owner takes one token's bets in order.
+If the cluster decides 20,000 bets a second, those places alone are 400 ms of work.
 
 ## Fix
-In part. [Tokens take turns at the owner](../places-and-turns.md), so another token does not wait behind the flood. A token's busy markets could take turns there too, but a forward does not say which they are.
+In part. [Tokens take turns at the owner](../places-and-turns.md), so another token does not wait behind the flood. So do [a token's busy markets](../a-line-that-fed-itself.md), with its others.
+A disk or a link still takes all in order. So does a replica, with the funded bets that come back from their debits.
 
 ## Test
 `TestTheStartOfASurgeMakesNoOtherMarketLateAtADisk` is expected to fail.

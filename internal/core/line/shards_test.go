@@ -9,10 +9,7 @@ import (
 
 // These have the drills' traffic, of which five twelfths are on one market. Half of the capacity is the usual load.
 
-const (
-	busiestShard   = "the-busiest-shard-bears-an-overload"
-	sharedCapacity = 48_000
-)
+const sharedCapacity = 48_000
 
 func mixed(rate int) (hot, rest *client) {
 	return bets(rate * 5 / 12).onOneMarket(), bets(rate * 7 / 12)
@@ -27,7 +24,7 @@ func shardsTakingTurns() *model {
 }
 
 func TestAFifthOverCapacityIsSpreadOverTheShards(t *testing.T) {
-	if knownissue.StillFails(t, busiestShard, "want all within 1.5s") {
+	if knownissue.StillFails(t, "the-busiest-shard-bears-an-overload", "want all within 1.5s") {
 		return
 	}
 	m := shardsTakingTurns()
@@ -39,7 +36,7 @@ func TestAFifthOverCapacityIsSpreadOverTheShards(t *testing.T) {
 }
 
 func TestAFloodOnEveryShardLeavesAnotherTokensHotMarketInTime(t *testing.T) {
-	if knownissue.StillFails(t, busiestShard, "want 99% in time") {
+	if knownissue.StillFails(t, "the-busiest-shard-bears-an-overload", "want 99% in time") {
 		return
 	}
 	m := shardsTakingTurns()
