@@ -32,7 +32,7 @@ Two things made it worse. Spare places were earned only under 60 ms, and so fade
 | Option | Outcome |
 | --- | --- |
 | Learn what writes usually take beyond their path, up to 70 ms | Model: 535 ms against 675 in one case, and little in the rest once a line earned places. Left out |
-| A flood gives way at all of a node's shards while another token waits | Model: that token's hot market was never refused and waited 740 ms, against 60% refused. But a small token that is slow for its own reasons would starve a large one's backlog. A weaker form changed nothing in a void run |
+| A flood gives way at all of a node's shards while another token waits, at `3a9108b0` | Model: that token's hot market was never refused and waited 740 ms, against 60% refused. But a small token that is slow for its own reasons would starve a large one's backlog. A weaker form changed nothing in a void run |
 | Drop the writes whose callers have gone | Not built. In order of arrival, those that are left are just about to time out as well |
 | Find a hedge's twin in the line | Not built, since a hedge enters in the other region. Unruly streams that hedged every bet had 55% of capacity decided, and 84% without, in one noisy run each. So clients must limit their hedges |
 
