@@ -57,9 +57,9 @@ func (s *story) startBesideABadSector() (north *machine, rot func()) {
 		create south.derby
 		bets 40 at south-1 on south.derby
 		drop Append from all to all
+		drop VoteRequest from all to all
 		bet lonely at north-1 &
 		bets 40 at south-1 on south.derby
-		drop VoteRequest from all to all
 		run 6s
 		crash all
 		start north-1
