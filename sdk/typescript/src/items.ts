@@ -1,4 +1,11 @@
-import { type DescField, type DescMessage, type DescMethod, type DescMethodBiDiStreaming, ScalarType } from "@bufbuild/protobuf";
+import {
+  type DescField,
+  type DescMessage,
+  type DescMethod,
+  type DescMethodBiDiStreaming,
+  type Message,
+  ScalarType,
+} from "@bufbuild/protobuf";
 import { HomewardError } from "./errors.js";
 import { AccountService, ReadAccountItemSchema, type ReadAccountRequest } from "./gen/homeward/v1/account_pb.js";
 import { BetService, ItemSchema } from "./gen/homeward/v1/bet_pb.js";
@@ -54,7 +61,7 @@ export function itemOf(method: DescMethod, request: object): Item | undefined {
   if (carrier === undefined || (write === undefined && !isShortAndPlain(request))) return undefined;
   const writer = spareWriter ?? new Writer();
   spareWriter = undefined;
-  writeFields(writer, method.input, carrier.item, request);
+  if (!writeFields(writer, method.input, carrier.item, request)) return undefined;
   if (write !== undefined) writer.integer(ItemSchema.field.kind.number, write.kind);
   if (write?.resolve) writer.integer(ItemSchema.field.resolve.number, 1);
   const bytes = writer.finish();
@@ -68,20 +75,29 @@ function isShortAndPlain({ limit = 0, newestFirst, since, before }: Partial<Read
   return limit <= maxRecordsOfRead && !newestFirst && since === undefined && before === undefined;
 }
 
-/** An item has each field of its request under the same name. */
-function writeFields(writer: Writer, from: DescMessage, to: DescMessage, message: object): void {
+/**
+ * An item has each field of its request under the same name. It returns false for a decoded message that has a field of a
+ * later schema. That must reach the node, which may refuse it, and on a stream the refusal would be everyone's.
+ */
+function writeFields(writer: Writer, from: DescMessage, to: DescMessage, message: Partial<Message>): boolean {
+  if (message.$unknown?.length) return false;
   for (const { localName } of from.fields) {
     const value: unknown = Reflect.get(message, localName);
-    if (value !== undefined && value !== null) writeField(writer, to.field[localName] as DescField, value);
+    if (value === undefined || value === null) continue;
+    const field = to.field[localName] as DescField;
+    if (field.message === undefined) {
+      writeScalar(writer, field, value);
+      continue;
+    }
+    const opened = writer.open(field.number);
+    if (!writeFields(writer, field.message, field.message, value)) return false;
+    writer.close(opened);
   }
+  return true;
 }
 
-function writeField(writer: Writer, { localName, number, message, scalar = ScalarType.INT32 }: DescField, value: unknown): void {
-  if (message !== undefined) {
-    const opened = writer.open(number);
-    writeFields(writer, message, message, value as object);
-    writer.close(opened);
-  } else if (scalar === ScalarType.STRING && typeof value === "string") {
+function writeScalar(writer: Writer, { localName, number, scalar = ScalarType.INT32 }: DescField, value: unknown): void {
+  if (scalar === ScalarType.STRING && typeof value === "string") {
     writer.text(number, value);
   } else if (scalar === ScalarType.BOOL && typeof value === "boolean") {
     writer.integer(number, value ? 1 : 0);

@@ -8,11 +8,11 @@ import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/p
 import { WireType } from "@bufbuild/protobuf/wire";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { Homeward, type Record, RecordKind } from "@kestrel-odds/homeward";
-import { BetService, type Item, ItemSchema } from "@kestrel-odds/homeward/v1/bet";
+import { BetService, type Item, ItemSchema, PlaceBetRequestSchema } from "@kestrel-odds/homeward/v1/bet";
 import { ClusterService } from "@kestrel-odds/homeward/v1/cluster";
 import { FeedService } from "@kestrel-odds/homeward/v1/feed";
 import { MarketService, ReadItemSchema } from "@kestrel-odds/homeward/v1/market";
-import { RecordSchema } from "@kestrel-odds/homeward/v1/record";
+import { BetSchema, RecordSchema } from "@kestrel-odds/homeward/v1/record";
 
 const key = { market: "north.final", account: "ana", requestId: "b1" };
 const wholes = [0n, 1n, 127n, 128n, 2n ** 31n, 2n ** 32n + 129n, 2n ** 53n - 1n, 2n ** 53n + 1n, 2n ** 63n - 1n, -1n, -(2n ** 63n)];
@@ -65,6 +65,17 @@ test("a number that its field cannot hold is refused, and spoils no later reques
   assert.deepEqual(items, [create(ItemSchema, { ...key, kind: RecordKind.BET })]);
 });
 
+test("a bet with a field of a later schema goes alone, and with that field", async (t) => {
+  const { homeward } = await startNode(t);
+  const bet = { ...create(BetSchema), $unknown: ofALaterNode };
+  for (const request of [
+    { ...create(PlaceBetRequestSchema, key), $unknown: ofALaterNode },
+    { ...key, bet },
+  ]) {
+    assert.equal((await homeward.placeBet(request)).record.ref, "alone, with 1 unknown");
+  }
+});
+
 test("a record is as the library would decode it, in an answer, a page and the feed", async (t) => {
   const { homeward } = await startNode(t);
   const plain = (record: Record) => ({ ...record, $unknown: record.$unknown?.map(({ no, data }) => [no, ...data]) });
@@ -99,6 +110,9 @@ async function startNode(t: TestContext) {
   const handler = connectNodeAdapter({
     routes: (router) => {
       router.rpc(BetService.method.placeBets, answerWrites).rpc(MarketService.method.moveFunds, answerWrites);
+      router.rpc(BetService.method.placeBet, ({ $unknown, bet }) => ({
+        record: { ref: `alone, with ${($unknown ?? bet?.$unknown)?.length} unknown` },
+      }));
       router.rpc(MarketService.method.readMarket, () => ({ escrow: 7n, records }));
       router.rpc(MarketService.method.readMarkets, async function* (batches) {
         for await (const batch of batches) {

@@ -78,12 +78,14 @@ func buildTypeScript(t *testing.T) sdk {
 	return sdk{node, filepath.Join(dir, "test/dist/driver.js")}
 }
 
-// buildJava also runs Checkstyle, and the compiler with every warning as an error.
+// buildJava also runs Checkstyle, the compiler with every warning as an error, and the tests that only this SDK needs.
 func buildJava(t *testing.T) sdk {
 	java := harness.Need(t, "java", "default-jdk-headless")
 	harness.Need(t, "grpc_java_plugin", "protobuf-compiler-grpc-java-plugin")
 	harness.Need(t, "checkstyle", "checkstyle")
 	dir := filepath.Join(harness.CopySource(t, "proto", "sdk/java"), "sdk/java")
 	harness.Run(t, exec.Command("make", "-C", dir, "lint"))
-	return sdk{java, "-cp", filepath.Join(dir, "build/homeward.jar") + ":" + filepath.Join(dir, "build/test"), "Driver"}
+	classes := filepath.Join(dir, "build/homeward.jar") + ":" + filepath.Join(dir, "build/test")
+	harness.Run(t, exec.Command(java, "-cp", classes, "com.kestrelodds.homeward.Parts"))
+	return sdk{java, "-cp", classes, "Driver"}
 }

@@ -68,7 +68,23 @@ abstract class Carrier<Q, R> {
       records = ((ReadAccountRequest) request).getLimit();
     }
     boolean isShort = Integer.compareUnsigned(records, MAX_RECORDS_OF_READ) <= 0;
-    return carrier != null && isShort && request.getSerializedSize() <= MAX_REQUEST_BYTES ? carrier : null;
+    return carrier != null && isShort && request.getSerializedSize() <= MAX_REQUEST_BYTES && isKnown(request) ? carrier : null;
+  }
+
+  /** A node refuses a field that it does not know. In an item, that would be dropped, or else end the stream for everyone. */
+  private static boolean isKnown(Message message) {
+    if (!hasNoUnknownField(message)) {
+      return false;
+    }
+    if (message instanceof PlaceBetRequest) {
+      PlaceBetRequest bet = (PlaceBetRequest) message;
+      return hasNoUnknownField(bet.getBet()) && hasNoUnknownField(bet.getNotAfter()) && hasNoUnknownField(bet.getSentAt());
+    }
+    return message.getAllFields().values().stream().allMatch(value -> !(value instanceof Message) || isKnown((Message) value));
+  }
+
+  private static boolean hasNoUnknownField(Message message) {
+    return message.getUnknownFields().getSerializedSize() == 0;
   }
 
   /** The attempts' tags run up from the one given. */
