@@ -559,8 +559,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Lose the panic of the last worker", "server/driver/workers.go",
-		"\tothers.Wait()\n\tif p := panicked.Load(); p != nil {",
-		"\tdefer others.Wait()\n\tif p := panicked.Load(); p != nil {",
+		"\tunfinished.Wait()\n\tif p := panicked.Load(); p != nil {",
+		"\tdefer unfinished.Wait()\n\tif p := panicked.Load(); p != nil {",
 	},
 	{
 		"Trust a second sync of the last frame", "storage/segment/replay.go",
