@@ -241,7 +241,7 @@ func spell(limit time.Duration) string {
 	if limit < time.Second {
 		return fmt.Sprint(limit.Milliseconds(), " ms")
 	}
-	return fmt.Sprint(limit.Seconds(), " s")
+	return fmt.Sprint(float64(limit.Milliseconds())/1000, " s")
 }
 
 func (d *DayReport) print(out io.Writer) {

@@ -113,3 +113,11 @@ func TestASmallBigDayOnRealProcesses(t *testing.T) {
 		t.Errorf("a rebuild's looser limit held for %v s, and the rebuild took %v", took, *r.Redundancy)
 	}
 }
+
+func TestALimitIsSpeltWithNoStrayDigits(t *testing.T) {
+	for limit, want := range map[time.Duration]string{400 * time.Millisecond: "400 ms", 1840 * time.Millisecond: "1.84 s", 10 * time.Second: "10 s"} {
+		if got := spell(limit); got != want {
+			t.Errorf("%v is spelt %q, want %q", limit, got, want)
+		}
+	}
+}
