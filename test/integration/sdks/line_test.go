@@ -27,7 +27,7 @@ func (d *driver) burst(bets int) {
 // A machine that stalls makes the node look silent, which rightly earns hedges, so one good burst is enough.
 func longLine(t *testing.T, s sdk) {
 	t.Parallel()
-	const bets, mostAttempts = 1000, 1250
+	const bets, mostAttempts, bursts = 1000, 1250, 40
 	var owner sync.Mutex
 	var attempts atomic.Int32
 	d := startBeside(t, s, puppets(t, func(context.Context) *v1.ItemError {
@@ -37,11 +37,14 @@ func longLine(t *testing.T, s sdk) {
 		time.Sleep(2 * time.Millisecond)
 		return nil
 	}))
-	harness.Await(t, "a burst that is not sent twice", func() error {
+	for range bursts {
 		attempts.Store(0)
 		d.burst(bets)
-		return harness.Expect(attempts.Load() <= mostAttempts, "%d bets took %d attempts", bets, attempts.Load())
-	})
+		if attempts.Load() <= mostAttempts {
+			return
+		}
+	}
+	t.Errorf("every burst was sent again: the last one's %d bets took %d attempts", bets, attempts.Load())
 }
 
 // North says that it is ready and goes on answering, but is offered eight times what it can take. Its line must not have every later bet
