@@ -11,6 +11,6 @@ func (t *Transfer) CreditRequest(from topology.ShardID) schema.Request {
 	return schema.Request{
 		Op: schema.Credit, Key: t.Mirror(), Amount: t.Amount,
 		BetRequestID: rec.BetRequestID, ReleaseTerms: rec.ReleaseTerms, AllLeft: rec.AllLeft,
-		Heard: t.Verdict(from),
+		Heard: t.verdictOf(&rec, from),
 	}
 }

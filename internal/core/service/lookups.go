@@ -21,6 +21,9 @@ type lookups struct {
 	waiting [4]fairQueue[queued]
 	turn    int
 	running []*lookup
+	// spare holds finished ones, cleared, for their memory. With those that run, they are never more than may run at once.
+	spare   []*lookup
+	idle    int  // Calls of expire since one was last started.
 	perRead int  // How many calls the disk has lately served in lookupTrip. Zero until a read was slower.
 	quick   bool // The last read took no longer than quickRead.
 }
@@ -32,8 +35,9 @@ const quickRead, quickCalls = 10 * time.Millisecond, 16
 // lookup is the calls that share one Read. calls is set to nil if they time out before it
 // finishes.
 type lookup struct {
-	calls  []queued
-	oldest lease.Instant
+	calls    []queued
+	searches []ledger.Search // Room for one for each call.
+	oldest   lease.Instant
 }
 
 // lookupBounds say how many calls may wait in a queue, how many share a Read, and how many Reads run at once.
@@ -77,6 +81,32 @@ func (l *lookups) next() queued {
 			return queue.pop(queue.next())
 		}
 	}
+}
+
+// start takes the next calls for a read.
+func (l *lookups) start(size int, now lease.Instant) *lookup {
+	var batch *lookup
+	if last := len(l.spare) - 1; last >= 0 {
+		batch, l.spare = l.spare[last], l.spare[:last]
+	} else {
+		batch = new(lookup)
+	}
+	batch.calls, batch.searches = slices.Grow(batch.calls, size)[:size], slices.Grow(batch.searches, size)[:size]
+	batch.oldest, l.idle = now, 0
+	for i := range batch.calls {
+		batch.calls[i] = l.next()
+		batch.oldest = min(batch.oldest, batch.calls[i].since)
+	}
+	l.running = append(l.running, batch)
+	return batch
+}
+
+// recycle takes a lookup whose read has ended, and whose calls have all moved on.
+func (l *lookups) recycle(batch *lookup) {
+	clear(batch.calls)
+	clear(batch.searches)
+	batch.calls, batch.searches = batch.calls[:0], batch.searches[:0]
+	l.spare = append(l.spare, batch)
 }
 
 // timed sizes later reads by one that has finished. A node's shards share one queue for the disk. If
@@ -135,13 +165,7 @@ func (l *lookups) nextSize(free, most int) int {
 func (c *calls) startLookups() {
 	for kind, bounds := range lookupBounds {
 		for l := &c.lookups[kind]; l.queued() > 0 && len(l.running) < bounds.reads; {
-			size := l.nextSize(bounds.reads-len(l.running), bounds.perRead)
-			batch := &lookup{calls: make([]queued, size), oldest: c.now}
-			for i := range batch.calls {
-				batch.calls[i] = l.next()
-				batch.oldest = min(batch.oldest, batch.calls[i].since)
-			}
-			l.running = append(l.running, batch)
+			batch := l.start(l.nextSize(bounds.reads-len(l.running), bounds.perRead), c.now)
 			c.out.Reads = append(c.out.Reads, c.readFor(replica.ReadKind(kind), batch))
 		}
 	}
@@ -166,7 +190,8 @@ func (c *calls) readFor(kind replica.ReadKind, batch *lookup) *replica.Read {
 	for i, q := range prefetched(c.ledger, batch.calls) {
 		switch req := &q.Request; {
 		case req.Op != schema.Read:
-			jobs[i] = c.ledger.Search(req)
+			batch.searches[i].Begin(c.ledger, req)
+			jobs[i] = &batch.searches[i]
 		case req.OnStatement():
 			jobs[i] = c.ledger.Statement(req.Account, req.After, int(req.Limit)).For(req, c.replica.WallTime)
 		default:
@@ -216,6 +241,7 @@ func (c *calls) readFor(kind replica.ReadKind, batch *lookup) *replica.Read {
 				}
 			}
 		}
+		l.recycle(batch)
 	}
 	return read
 }
@@ -241,6 +267,9 @@ func (c *calls) dropLookups(refuse func(*queued)) {
 func (l *lookups) expire(mustLeave func(*tokenQueue[queued]) bool, before lease.Instant, refuse func(*queued)) {
 	for i := range l.waiting {
 		l.waiting[i].expire(mustLeave, refuse)
+	}
+	if l.idle++; l.idle > idleSweeps {
+		l.spare = nil
 	}
 	for _, batch := range l.running {
 		if batch.oldest < before {
