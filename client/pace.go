@@ -7,6 +7,7 @@ import (
 )
 
 // pace remembers how quickly one shard has lately answered bets, by way of one region. It tells whether a hedge could help.
+// Releases, payouts and reversals share another, in which they stand for the bets.
 type pace struct {
 	// beatenUntil is the instant until which new bets keep away, since it is late and a hedge has found the other region quick.
 	beatenUntil atomic.Int64
@@ -21,6 +22,9 @@ type pace struct {
 	overloadedAt      instant // When such a spell last was longer than a hiccup, and more than stragglers.
 	recent            tally
 }
+
+// paces has one for each region and shard, with north's shards first.
+type paces [2][]pace
 
 // tally counts the bets that have lately ended. Its counts are halved after every HedgeAfter.
 type tally struct {
@@ -78,6 +82,14 @@ type trip struct {
 	across *pace // The same shard's, in the other region.
 	leg    region
 	since  instant
+}
+
+// tripOf begins a trip. There is none until a node has said how many shards there are.
+func tripOf(all *paces, leg region, want claim, now instant) trip {
+	if want.shards == 0 || want.shards != len(all[leg]) {
+		return trip{}
+	}
+	return trip{pace: &all[leg][want.Shard], across: &all[leg.other()][want.Shard], leg: leg, since: now}
 }
 
 // futile reports whether a hedge would only add to an overload. A shard that is slow for that reason is slow through
