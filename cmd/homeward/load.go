@@ -167,6 +167,7 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(out, "%7s %10s %9s %9s %9s %10s %9s %9s %9s\n", "time", "bets", "p50 ms", "p99 ms", "p99.9 ms", "in flight", "stand-in", "retries", "reads")
 	total, err := l.Run(ctx, h)
 	printLoadProgress(out, "all", total)
+	warnIfBehind(out, l.Punctuality())
 	if err != nil {
 		err = fmt.Errorf("stopped early, with %d requests unanswered: homeward audit --resolve settles them", total.Unanswered)
 	} else if total.Unanswered > 0 && !f.options.NoResend {
@@ -176,6 +177,13 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 		h.Include(earlier)
 	}
 	return errors.Join(err, f.save(out, h))
+}
+
+func warnIfBehind(out io.Writer, p load.Punctuality) {
+	if p.FellBehind() {
+		fmt.Fprintf(out, "This machine fell behind: it sent %.2f%% of its requests over %v late, which counts in their waits. Give it a smaller --part.\n",
+			100*p.LateShare(), load.LateAfter)
+	}
 }
 
 // completeOptions fills in what the flags do not set directly.

@@ -4,6 +4,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
 
 func TestLoadNamesABadFlagBeforeItSendsAnything(t *testing.T) {
@@ -22,6 +24,20 @@ func TestLoadNamesABadFlagBeforeItSendsAnything(t *testing.T) {
 		root.SetArgs(strings.Fields("load --url http://127.0.0.1:1 --token t --history= " + args))
 		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", args, err, want)
+		}
+	}
+}
+
+func TestALoadSaysWhenItsOwnLatenessIsInTheTail(t *testing.T) {
+	for p, want := range map[load.Punctuality]bool{
+		{}:                      false,
+		{Rows: 1000, Late: 1}:   false,
+		{Rows: 1000, Held: 500}: false,
+		{Rows: 1000, Late: 2}:   true,
+	} {
+		var out strings.Builder
+		if warnIfBehind(&out, p); strings.Contains(out.String(), "fell behind") != want {
+			t.Errorf("%+v: got %q", p, &out)
 		}
 	}
 }

@@ -27,21 +27,17 @@ type Overhead struct {
 	Void bool `json:"void"`
 
 	during time.Duration
+	shared bool // Other machines sent parts of the load, and these figures know nothing of them.
 }
-
-// tailShare is the share of requests that lie beyond a p99.9.
-const tailShare = 0.001
 
 // mostStolen is the share of a machine's CPU time that its host may take from a run which counts.
 const mostStolen = 0.01
 
 func overheadOf(before, after rig.Usage, p load.Punctuality, during time.Duration) *Overhead {
-	rows := float64(max(p.Rows, 1))
-	late := float64(p.Late) / rows
 	return &Overhead{
 		LoadCPU:    hundredths(after.CallerCPUSeconds - before.CallerCPUSeconds),
 		RelayCPU:   hundredths(after.RelayCPUSeconds - before.RelayCPUSeconds),
-		FellBehind: late > tailShare, LateShare: late, HeldShare: float64(p.Held) / rows,
+		FellBehind: p.FellBehind(), LateShare: p.LateShare(), HeldShare: float64(p.Held) / float64(max(p.Rows, 1)),
 		during: during,
 	}
 }
@@ -74,6 +70,9 @@ func (o *Overhead) punctuality() string {
 	text := fmt.Sprintf("%s: it was over %s late with %.3f%% of its requests", verdict, spell(load.LateAfter), 100*o.LateShare)
 	if o.HeldShare > 0 {
 		text += fmt.Sprintf(", and %.3f%% more waited for earlier calls to be answered", 100*o.HeldShare)
+	}
+	if o.shared {
+		text += ". That is this machine's part: each of the others says if it fell behind"
 	}
 	return text
 }

@@ -72,6 +72,9 @@ func TestABigDayOnAClusterThatTheDrillDidNotStart(t *testing.T) {
 	if share := float64(sent.Bets) / float64(r.All.Count); share < 0.4 || share > 0.6 {
 		t.Errorf("the second part sent %d of the %d bets that were timed, want about half", sent.Bets, r.All.Count)
 	}
+	if said := r.Overhead.punctuality(); !strings.Contains(said, "this machine's part") {
+		t.Errorf("the drill speaks for the other machine too: %s", said)
+	}
 	// Were the parts to disagree on request ids, their retries of each other's bets would be new ones.
 	if r.Audit.Bets != r.Bets {
 		t.Errorf("the ledger has %d bets, and the day had %d", r.Audit.Bets, r.Bets)

@@ -27,6 +27,12 @@ type Punctuality struct {
 	Held int64 // They were late behind a row that had to wait for room in its client.
 }
 
+// LateShare returns the share of the rows for which this process was too slow.
+func (p Punctuality) LateShare() float64 { return float64(p.Late) / float64(max(p.Rows, 1)) }
+
+// FellBehind reports whether those were so many that a p99.9 shows it.
+func (p Punctuality) FellBehind() bool { return p.LateShare() > 0.001 }
+
 // pacer waits for rows to come due.
 type pacer struct {
 	Punctuality
