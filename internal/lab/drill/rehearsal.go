@@ -48,6 +48,22 @@ func (s Scenario) Rehearsed(faults string) (_ Scenario, err error) {
 	return s, err
 }
 
+// awaitSettling waits for a new cluster to be redundant, but not beyond an agreed start, when the other machines begin without this one.
+func (r *run) awaitSettling(ctx context.Context, w *watcher) error {
+	start := r.Rehearsal.Start
+	if time.Until(start) <= 0 { // None was agreed, or load.Begin will say by how much it was missed.
+		return w.awaitRedundancy(ctx)
+	}
+	timely, cancel := context.WithDeadline(ctx, start)
+	defer cancel()
+	if err := w.awaitRedundancy(timely); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return fmt.Errorf("the cluster was not whole by --start, since %s: homeward status says why", w.lacks())
+}
+
 // gatherOthers waits for the histories of the load's other parts.
 func (r *run) gatherOthers(ctx context.Context) error {
 	for _, path := range r.Rehearsal.Others {

@@ -98,3 +98,12 @@ func TestAnotherMachinesHistoryIsAwaitedUntilItIsWhole(t *testing.T) {
 		t.Errorf("the history of an earlier run gave %v", err)
 	}
 }
+
+func TestAClusterThatIsNotWholeByTheStartIsNamedThen(t *testing.T) {
+	t.Parallel()
+	r := &run{Options: Options{Rehearsal: Rehearsal{Start: time.Now().Add(2 * time.Second)}}}
+	err := r.awaitSettling(t.Context(), newWatcher(history.New().Now, []string{"witness-1"}))
+	if err == nil || !strings.Contains(err.Error(), "by --start, since witness-1 does not answer") {
+		t.Errorf("got %v", err)
+	}
+}
