@@ -46,6 +46,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Files of payments take turns](turns-of-files.md): by records that move no money, so that a file and its copy cannot both pay.
 - [The interfaces of cancels, releases and payouts](the-interfaces-of-settling.md): a stream for each role, and a void that needs no state.
 - [Reversing a payout](reversals.md): the market decides, the account cannot refuse, and what it has spent is a debt.
+- [The cost of a reversal](the-cost-of-a-reversal.md): prefetching, memory used again, and fewer hedges. The full drill has yet to pass.
 - [Funds in the API](funds-in-the-api.md): more kinds on one stream, and entries that no reader can take for bets.
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.

@@ -16,7 +16,7 @@ A settlement offers more than its shard can take, so it always has a queue. Its 
 | **A lower priority, and a count for each turn** | Built. The node takes its next turn at once, so an idle cluster still pays at full speed. While bets fill a shard, bulk gets a ninth |
 | Only payouts and voids are bulk | Not built. A shard knows that a credit is new because credits come in order, so one that overtook others would send them all to the disk |
 
-We tried no other count than 256.
+[A count of 512](the-cost-of-a-reversal.md#tried-or-left) pays a fifth faster, and slows the bets.
 
 ## What it gains
 `drill payout --accounts 300000 --markets 20000 --duration 12s --fault-at 5s --outage 6s`, alternated on a VM of 32 cores. The builds differ only in the priority: both are `bc17af8b`.

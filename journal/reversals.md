@@ -41,8 +41,7 @@ On 32 cores that others shared, one run each:
 | At full scale | 23,000 | The audit of 9.8 million requests passed. The million reversals took 44 s, so only 669,003 payouts were made before the load gave up, 30 s after its end. **That fails the drill** |
 | `--scale 0.8 --rate 2000 --hot-rate 500 --accounts 400000 --markets 2000 --duration 14s --fault-at 8s --outage 3s` | 31,000 | Passed, with 320,000 of each |
 
-The cause is not traced. The load keeps 16,384 in flight, so a reversal took 0.7 s, while the nodes used only 5.7 cores. They answered at least 1.7 million, so most were also hedged. On three busy cores, to stop the hedges made no difference.
-The next suspect is the owner's search for each payout, which was 42% of its CPU there, and of which it runs at most 1,024 at a time.
+The load keeps 16,384 in flight, so a reversal took 0.7 s, while the nodes used only 5.7 cores. They answered at least 1.7 million, so most were also hedged. [The causes, and what has been done since](the-cost-of-a-reversal.md).
 
 The export's `open_bets` finds 200 open bets behind a million old ones in 0.3 s, nearly all of it PostgreSQL's compiling. Reading the statement took 51 s. One day of `daily_money` takes 8 ms.
 
