@@ -69,6 +69,26 @@ func TestAParkedDebitThatIsSentTwiceTakesTheMoneyOnce(t *testing.T) {
 	r.wantMoney(80, 20)
 }
 
+// A smaller stake under the same key need not wait. The lease lapses while that is applied, so the draft
+// no longer has the key by the time that the parked one is looked at again.
+func TestAParkedDebitWhoseKeyIsDecidedMeanwhileTakesNoMoney(t *testing.T) {
+	r := newFundsRig(t)
+	r.call(southDebit("open", 90))
+	r.want("the larger stake", r.call(southDebit("twice", 20)), "waits")
+	r.pass(r.service.tenure.Lease().Left(r.now.Mono) - time.Millisecond)
+	r.sync()
+	r.offer(southDebit("twice", 5))
+	r.TakeCalls(r.now)
+	r.service.Seal() // As when the batch is full.
+	r.pass(time.Millisecond)
+	r.sync()
+	r.acks(r.others()...)
+	r.wantMoney(5, 95)
+	r.wait(2 * replica.RenewEvery)
+	r.call(settle(southDebit("open", 90), schema.Rejected))
+	r.wantMoney(95, 5)
+}
+
 func TestARequestForADebitThatHasBeenForgottenIsNotTakenForNew(t *testing.T) {
 	r := newFundsRig(t)
 	r.call(southDebit("b", 10))
