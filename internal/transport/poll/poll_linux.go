@@ -153,7 +153,7 @@ func (p *Poller) poll() (over bool) {
 	p.wokeAt = time.Now()
 	p.state.CompareAndSwap(asleep, awake)
 	for more := true; more; {
-		if more, p.failure = p.readReady(); p.failure != nil {
+		if more, _, p.failure = p.readReady(); p.failure != nil {
 			return true
 		}
 		if p.state.Load() == woken || time.Until(p.due) <= 0 {
@@ -177,19 +177,24 @@ func (p *Poller) setTimer(timer uintptr) {
 
 // ReadAhead reads the sockets once, on any goroutine, so that the next Wait has less to do. That Wait meets any failure again.
 func (p *Poller) ReadAhead() {
-	if more, _ := p.readReady(); more {
+	more, roused, _ := p.readReady()
+	if roused { // That event comes only once, and was for a Wait that may be asleep.
+		_ = p.bell.Control(ring)
+	}
+	if more {
 		p.Wake()
 	}
 }
 
-// readReady reads the sockets that have bytes, and reports whether it may have left some.
-func (p *Poller) readReady() (more bool, _ error) {
+// readReady reads the sockets that have bytes, and reports whether it may have left some, and whether it took an event of the timer or the bell.
+func (p *Poller) readReady() (more, roused bool, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	events, more, err := p.epoll.Ready()
 	for _, event := range events {
 		w := p.watches[event.Fd]
 		if w == nil {
+			roused = roused || event.Fd == 0
 			continue
 		}
 		left, err := p.read(w)
@@ -199,7 +204,7 @@ func (p *Poller) readReady() (more bool, _ error) {
 			w.failed <- err
 		}
 	}
-	return more, err
+	return more, roused, err
 }
 
 func (p *Poller) read(w *watch) (left bool, _ error) {
