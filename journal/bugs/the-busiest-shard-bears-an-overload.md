@@ -6,6 +6,8 @@
 In [the drills](../a-line-that-fed-itself.md#measured), whose nodes share four cores and whose hot market has five twelfths of the bets.
 At 1.2 times capacity for 5 s, bets were refused in three runs of three, and the longest wait was 1.6 to 4.0 s. Beside another token's surge, 39 to 45% of a token's bets were in time, and under 8% of those in the hot shard.
 
+`hot-surge --times 3` decided 68% of capacity in one run, where the limit is 90%, and 115% in another. The likely cause is that one market's loop cannot use the cores of the other shards. That is not traced.
+
 ## Cause
 A turn gives each shard an equal slice, and the kernel does the same for nodes that share cores. That is what keeps other markets in time beside one market's surge.
 But the quiet shards then get all that they ask, and the hot one has the whole excess: at 1.2 times it is offered half again what it gets. The line shares out each shard's window, and cannot move time between shards.
@@ -15,7 +17,7 @@ None. [Having the flood give way at all of a node's shards](../a-line-that-fed-i
 A flood's slabs could carry a mark, and a shard with only those to start could get a smaller slice. That was not built, and would not help between nodes that share cores.
 
 ## Test
-`TestAFifthOverCapacityIsSpreadOverTheShards` and `TestAFloodOnEveryShardLeavesAnotherTokensHotMarketInTime` are expected to fail.
+`TestAFifthOverCapacityIsSpreadOverTheShards` and `TestAFloodOnEveryShardLeavesAnotherTokensHotMarketInTime` are expected to fail. Only the drill shows the miss of one market's surge, and not in every run.
 
 ## Cost
 None.

@@ -29,6 +29,9 @@ func TestASurgeCountsRefusedAndLateBetsAgainstItself(t *testing.T) {
 	if r.OfferedPerS != 3 || r.DecidedPerS != 2 || r.TimelyPerS != 1 || r.ToldP999 < 500 || *r.RefusedP999 > 1 || *r.BackToNormal != 0.5 {
 		t.Errorf("got %+v, want 3 offered, 2 decided, 1 in time, and normal after 0.5 s", r)
 	}
+	if r.beforeP999 < 39 || r.beforeP999 > 41 {
+		t.Errorf("before the surge, p99.9 was %v ms, want 40", r.beforeP999)
+	}
 	if *r.OthersTimelyShare != 0.5 || *r.NeighboursTimelyShare != 0 {
 		t.Errorf("%v of the others were timely and %v of the neighbours, want 0.5 and 0", *r.OthersTimelyShare, *r.NeighboursTimelyShare)
 	}
@@ -53,6 +56,7 @@ func TestASurgeIsHeldToEachOfItsLimits(t *testing.T) {
 		"1.5 s":            func(r *SurgeReport) { mild(r); r.ToldMax = 1501 },
 		"90%":              func(r *SurgeReport) { r.DecidedPerS = 89 },
 		"99%":              func(r *SurgeReport) { r.OthersTimelyShare = new(0.989) },
+		"before the surge": func(r *SurgeReport) { r.beforeP999 = 401 },
 		"every suspension": func(r *SurgeReport) { r.RefusedSuspensions = 1 },
 		"it took 2.1 s":    func(r *SurgeReport) { r.BackToNormal = new(4.1) },
 		"still late":       func(r *SurgeReport) { r.BackToNormal = nil },

@@ -16,7 +16,7 @@ const (
 	// for 5 s, and a little for chance. None of its bets may be refused, or wait over mildLimit.
 	mildExcess = 1050 * time.Millisecond
 	mildLimit  = 1500 * time.Millisecond
-	// A larger one must have leastDecided of the capacity decided. Any must leave leastTimely of the others' bets in time.
+	// Any surge must have leastDecided of the capacity decided, and leave leastTimely of the others' bets in time.
 	leastDecided, leastTimely = 0.9, 0.99
 	// normalLimit counts from when the last of the surge's own bets is answered.
 	normalLimit = 2 * time.Second
@@ -48,8 +48,8 @@ type SurgeReport struct {
 	// Nil if that was in the last second of the load.
 	BackToNormal *float64 `json:"back_to_normal_s"`
 
-	length  time.Duration
-	hotOnly bool
+	length     time.Duration
+	beforeP999 float64 // Of the bets that were due before the surge.
 }
 
 // surgeMeter gathers a SurgeReport.
@@ -57,7 +57,7 @@ type surgeMeter struct {
 	load.Surge
 	all, others, neighbours, suspensions surgeCount
 	decidedDuring                        int64
-	told, refused, suspended             histogram
+	before, told, refused, suspended     histogram
 	lastDue, lastTrouble, lastTold       time.Duration
 }
 
@@ -83,6 +83,9 @@ func (m *meter) addToSurge(e *history.Entry, took time.Duration) {
 	}
 	if decided && s.Covers(e.Due+took) {
 		s.decidedDuring++
+	}
+	if e.Due < s.At {
+		s.before.add(took)
 	}
 	if !s.Covers(e.Due) {
 		return
@@ -131,7 +134,9 @@ func (s *surgeMeter) report(capacity float64) *SurgeReport {
 		RefusedSuspensions:    s.suspensions.offered - s.suspensions.decided,
 		Drained:               seconds(max(s.lastTold-end, 0)),
 		length:                end - s.At,
-		hotOnly:               s.HotOnly,
+	}
+	if before := s.before.summary(); before != nil {
+		r.beforeP999 = before.P999
 	}
 	if r.Refused > 0 {
 		r.RefusedP999 = new(s.refused.summary().P999)
@@ -155,11 +160,12 @@ func (r *SurgeReport) misses(handovers int) (misses []string) {
 			misses = append(misses, fmt.Sprintf(format, args...))
 		}
 	}
+	missIf(r.beforeP999 > milliseconds(steadyLimit), "400 ms before the surge: p99.9 was %.0f ms", r.beforeP999)
 	excess := (r.OfferedPerS/r.CapacityPerS - 1) * r.length.Seconds()
 	if excess <= mildExcess.Seconds() {
 		missIf(r.Refused > 0, "no refusal in a mild surge: %d bets were refused", r.Refused)
 		missIf(r.ToldMax > milliseconds(mildLimit), "1.5 s in a mild surge: a bet waited %.0f ms", r.ToldMax)
-	} else if !r.hotOnly { // The capacity is that of all shards together, which one market cannot use.
+	} else {
 		missIf(r.DecidedPerS < leastDecided*r.CapacityPerS, "90%% of the capacity: %.0f%% of it was decided in the surge", 100*r.DecidedPerS/r.CapacityPerS)
 	}
 	if share := r.OthersTimelyShare; share != nil {
