@@ -30,7 +30,7 @@ func TestABurstIsALoadThatHasNotLasted(t *testing.T) {
 		{"10 s of that", peak * 5 / 2, 10 * time.Second, true},
 		{"a second of collapse", peak / 2, time.Second, true},
 		{"the peak again", peak, averageOver + burstLingers/2, false},
-		{"a burst that never ends", peak * 5 / 2, 20 * time.Second, false},
+		{"a burst that never ends", peak * 5 / 2, 10*time.Second + burstLingers, false},
 	} {
 		var got bool
 		for range step.lasts / Beat {

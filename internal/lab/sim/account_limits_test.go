@@ -216,7 +216,7 @@ func TestAFundedBetTakesTheLeastRoundTrips(t *testing.T) {
 					trips = c.plain
 				}
 				wait := s.medianWait(kind, account, c.at)
-				if t.Logf("%s, %s: %v", layout, account, wait); wait >= (trips+1)*roundTrip {
+				if t.Logf("%s, %s: %v", layout, account, wait); wait > trips*roundTrip+roundTrip*2/3 {
 					t.Errorf("%s: a bet of %s waits %v, and should take %d round trips", layout, account, wait, trips)
 				}
 			}
