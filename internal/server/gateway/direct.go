@@ -177,6 +177,14 @@ func (d *directCall) End(why error) {
 func (d *directCall) count(err error) {
 	if d.uncounted.CompareAndSwap(true, false) {
 		d.exchange.server.metrics.observeCall(d.method.op, d.submitted, &err)
-		d.exchange.traceCall(&d.request, d.submitted, &d.answer[0], err)
+		d.exchange.traceCall(&d.request, d.submitted, d.givenAnswer(), err)
 	}
+}
+
+// givenAnswer returns nil while the node may yet write the answer, as after a time-out or a hang-up.
+func (d *directCall) givenAnswer() *call.Answer {
+	if d.waiter.left.Load() > 0 {
+		return nil
+	}
+	return &d.answer[0]
 }

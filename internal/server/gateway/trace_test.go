@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -134,4 +136,18 @@ func TestATraceDividesTheWaitAtTheDecision(t *testing.T) {
 		slog.New(slog.NewTextHandler(&log, nil)).Info("", slow.stages()...)
 		wantWords(t, log.take(), want)
 	}
+}
+
+func TestACallThatEndsFirstReadsNothingOfAnAnswerThatIsBeingWritten(t *testing.T) {
+	h, log := startTracing(t, accept, -time.Second)
+	began := time.Now().Add(-time.Second)
+	d := &directCall{offer: &offer{method: &single{op: schema.Place}}, submitted: began}
+	d.exchange = exchange{server: h.server, token: new(registry.Token), arrived: began}
+	d.request.Op, d.request.Market, d.request.Account = schema.Place, "north.final", "south.ana"
+	d.uncounted.Store(true)
+	d.waiter.left.Store(1)
+	d.answer[0].Debiting = time.Hour
+
+	d.count(context.Canceled)
+	wantWords(t, log.take(), "debiting_ms=0 ", "waited_for=north/")
 }
