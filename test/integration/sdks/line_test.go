@@ -27,7 +27,7 @@ func (d *driver) burst(bets int) {
 // A machine that stalls makes the node look silent, which rightly earns hedges, so one good burst is enough.
 func longLine(t *testing.T, s sdk) {
 	t.Parallel()
-	const bets, mostAttempts, bursts = 1000, 1250, 40
+	const bets, mostAttempts, bursts = 1000, 1250, 24 // A minute has room for no more that fail.
 	var owner sync.Mutex
 	var attempts atomic.Int32
 	d := startBeside(t, s, puppets(t, func(context.Context) *v1.ItemError {
