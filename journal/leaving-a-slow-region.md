@@ -15,7 +15,7 @@ An owner that woke from a stall handed over to the best replica that was seeking
 | Hands over to the other region | 505, 697 | 344, 447 | A sound neighbour had already asked for votes, and the two split them |
 | **Steps down, if the others can do without it** | 290, 389 | 365, 505 | They know better who is running |
 
-It still hands over, to the other region, if they need its vote.
+It still hands over if they need its vote: to the other region, or to its neighbour if nobody there is fit. Without that last resort, `2+2+1/starved@north/starved@south-1` stalled for over 10 s in 3 of 24 seeds.
 
 ## A thin way out
 `drill region-thin` at the peak, with 20,000 markets. Each row adds to those above it, and is of one to three runs. Times are in ms.

@@ -236,10 +236,11 @@ func (t *tenure) stepAside() *parting {
 		return unfit("its node is slow, and the others can do without it")
 	}
 	if overslept && t.followers.couldElect() {
-		// The others need its vote. A neighbour's report is no proof that it is not starved too by now.
+		// The others need its vote. A neighbour may be starved too by now, whatever its report says, so it is the last resort.
+		fitElsewhere := func(p *progress) bool { return p.fit && p.node.Site() != t.cfg.Self.Site() }
+		lastResort := t.followers.best(fitElsewhere) == nil
 		ready := func(p *progress) bool {
-			elsewhere := p.node.Site() != t.cfg.Self.Site()
-			return elsewhere && p.fit && p.seeking && !p.standing.Resting && p.standing.End == lease.LogEnd(t.log.end())
+			return (fitElsewhere(p) || lastResort && p.fit) && p.seeking && !p.standing.Resting && p.standing.End == lease.LogEnd(t.log.end())
 		}
 		if heir := t.followers.best(ready); heir != nil {
 			return &parting{heir: heir.node}
