@@ -12,9 +12,6 @@ const (
 	fewestCoresForAide = 4
 	// readAheadEvery is how often the aide reads the peers' sockets during a turn.
 	readAheadEvery = 500 * time.Microsecond
-	// strainedNiceness is the priority of a strained loop's thread. The kernel often queues a thread
-	// that has been woken behind the one that woke it, and the loop wakes hundreds in a turn.
-	strainedNiceness = -10
 )
 
 // aide implements host.Aide. While the loop is strained, the aide delivers what each turn has left, and then reads the
@@ -25,9 +22,7 @@ type aide struct {
 	busy   sync.WaitGroup // With a task.
 	alive  sync.WaitGroup
 
-	// These belong to the loop.
-	engaged  bool
-	favoured bool // It keeps to one thread, which has strainedNiceness.
+	engaged bool // It belongs to the loop.
 }
 
 // start takes the function that reads the sockets.
@@ -62,20 +57,7 @@ func (a *aide) stop() {
 
 // engage says whether the loop is strained.
 func (a *aide) engage(strained bool) {
-	switch {
-	case strained == a.engaged:
-	case strained && runtime.GOMAXPROCS(0) >= fewestCoresForAide:
-		runtime.LockOSThread()
-		if a.engaged, a.favoured = true, addToNiceness(strainedNiceness) == nil; !a.favoured {
-			runtime.UnlockOSThread()
-		}
-	case a.favoured:
-		_ = addToNiceness(-strainedNiceness) // Any thread may lower its priority.
-		runtime.UnlockOSThread()
-		a.engaged, a.favoured = false, false
-	default:
-		a.engaged = false
-	}
+	a.engaged = strained && (a.engaged || runtime.GOMAXPROCS(0) >= fewestCoresForAide)
 }
 
 func (a *aide) Await() (willing bool) {

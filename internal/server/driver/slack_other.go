@@ -1,0 +1,7 @@
+//go:build !linux
+
+package driver
+
+import "time"
+
+func relaxTimers(time.Duration) error { return nil }
