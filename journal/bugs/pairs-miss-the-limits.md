@@ -11,11 +11,19 @@ Every single fault passes, and no pair that leaves a majority of sound parts is 
 | --- | --- |
 | `catch-up` | The first fault leaves a full replica behind, and after the second every majority needs it |
 | `stall` | No replica that is needed lags, but the only way to a majority is through a narrow path |
-| `moves` | The shard changes owner three times for one fault. One cell |
+| `moves` | The shard changes owner three times for one fault. Two cells |
 | `no-end` | Either of those, and the shard had taken no bet two minutes after the second fault. Six cells, all of them catch-ups through a thin uplink |
 Much of what the tables below call queued already was [our own doing, and is mended](a-narrow-path-is-flooded.md). Their figures are from before that.
 Which cells miss `stall` in the seed that CI plays is a matter of dice. Those whose only relay is behind a thin uplink did in 3 to 10 of 24 seeds, and [now do in none](../leaving-a-slow-region.md#no-detour-for-a-slow-node).
 Stalls beside a starved region had [two more causes, which are mended](an-idle-path-to-a-starved-node.md).
+
+Three misses joined the list with [the quicker leaving of a slow region](../leaving-a-slow-region.md), and are not traced. The seeds are too few to say whether that change made them likelier.
+
+| Cell | Miss | Seeds that missed before it | After it |
+| --- | --- | ---: | ---: |
+| `2+2+1/starved@north/dead@south` | `no-end` | 1 of 24 | 2 of 24 |
+| `2+2+3/thin@north:south/dead@witness` | `stall`, of 12.6 s | 2 of 12 | 4 of 12 |
+| `2+2+3/cut@north:south/wiped@north-1` | `moves`, with no wait over 370 ms | 0 of 12 | 1 of 12 |
 
 ## Cause
 A full replica's log has no gaps, so it must fetch all that it missed through the same bottleneck. The limit is 10 s.
