@@ -1,8 +1,72 @@
 # Where the time goes
 
+2027-01-10. **On a quiet host the big day's p99.9 is 0.6 to 1.8 s, where it was 2.5. It still misses its limits, and the hot market's loop is still why.**
+That loop has about a tenth to spare in a burst. Whatever takes more, be it a rebuild, a failover's backlog or the VM's host, makes a line.
+
+## Every run
+`homeward drill big-day --strict` at `ab5c69cc`, with defaults: 15 million plain bets in 120 s, on 4+4+3 nodes that share one 32-core AMD EPYC VM with the load and the relay. Every answer was right in all six.
+[The same day on separate machines](a-machine-for-each-node.md) has its own table. Times are in ms. "Stolen" is the most cores that the host took in any phase. Runs 4 to 6 were profiled for 2 s after the second loss.
+
+| Run | Stolen | p50 | p99.9 | Worst calm 10 s | Worst with a burst or rebuild | First loss | Loss in a burst | Slowest close | The rebuild, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Goal | | | | 150 | 250 | 400 | 1,000 | 400 | |
+| 1, void | 10.8 | 144 | 10,928 | 5,071 | 11,174 | 7,782 | 3,938 | 681 | 26.9 |
+| 2, void | 5.7 | 126 | 13,615 | 5,919 | 13,877 | 383 | 1,142 | 578 | 15.3 |
+| 3, void | 5.5 | 130 | 6,570 | 333 | 1,478 | 390 | 6,832 | 515 | 26.0 |
+| 4 | 0.4 | 109 | 1,810 | 627 | 1,734 | 378 | 2,148 | 630 | 20.5 |
+| 5 | 0.0 | 103 | 562 | 198 | 336 | 384 | 735 | 395 | 17.9 |
+| 6 | 0.0 | 103 | 705 | 198 | 535 | 389 | 838 | 471 | 24.7 |
+
+Runs 1 and 2 failed the limit of 10 s. Run 4 lost no more than 0.4 cores, but its nodes spent up to a third more in the kernel than those of 5 and 6.
+
+## The table
+This is run 6, the middle one of the valid three. [The columns and the least](#method) are as before. The loop is the middle node's and the busiest's, and the turn and the sync are the busiest's.
+
+| Phase | Least | p50 | p99 | p99.9 | Goal | Computing, cores | In the kernel | Waiting for a core | Load and relay | Idle | Loop, % | A turn | Sync |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Calm, 3 to 19 s | 36 to 71 | 84 | 114 | 125 | 150 | 7.8 | 3.6 | 3.8 | 5.0 | 15.1 | 43, 49 | 1.8 | 1.1 |
+| Burst, 20 to 25 | 36 to 71 | 104 | 176 | 197 | 250 | 11.6 | 4.4 | 4.4 | 7.2 | 8.1 | 62, 91 | 3.8 | 1.9 |
+| North dies | 288 | 121 | 390 | **433** | 400 | | | | | | | | |
+| It is down, 35 to 42 | 51 to 101 | 122 | 139 | 146 | | 5.5 | 2.6 | 3.5 | 3.6 | 19.9 | 42, 49 | 2.0 | 1.1 |
+| It returns, 43 to 50 | 36 to 71 | 90 | 190 | **217** | 150 | 9.5 | 4.0 | 4.6 | 4.9 | 12.8 | 43, 61 | 1.1 | 1.7 |
+| Burst, 50 to 55 | 36 to 71 | 124 | 218 | 232 | 250 | 13.0 | 4.3 | 7.9 | 7.5 | 6.6 | 61, 86 | 4.9 | 2.8 |
+| South is wiped in a burst | 288 | 134 | 764 | 971 | 1,000 | 8.4 | 3.1 | 3.3 | 6.2 | 13.4 | 56, 92 | 8.9 | 2.3 |
+| It rebuilds, 93 to 110 | 36 to 71 | 98 | 198 | 223 | 250 | 9.5 | 4.1 | 4.8 | 5.3 | 12.4 | 45, 57 | 2.0 | 1.5 |
+| Burst in the rebuild | 36 to 71 | 120 | 535 | **550** | 250 | 12.8 | 4.4 | 7.8 | 7.4 | 6.9 | 56, 91 | 6.2 | 2.7 |
+
+## Why the last were last
+- **After the loss in a burst: more work on one node.** The new hot owner has every entrance's work and 0.4 s of backlog, while 13 cores idle. Its profile has few reads.
+- **That owner has restarted, so its table of totals is not known to be whole.** Only markets that were large at the restart are recounted. So each new account is looked for in every layer of the filter, which was about 15% of the shard's time. The same holds in the second and fourth bursts.
+  Those probes are now prefetched. A market that has only its creation at a restart could simply count as whole.
+- **In the rebuild, the hot shard comes last,** since it is the largest, and the second copy waits for the first. So its replicas in South are loaded in the middle of the burst.
+- **When North returns,** its catching up costs two seconds of slow bets in both regions, which is not traced. Handing the hot shard home costs 2,500 more, and 1,000 is all that the limit allows.
+- **With cores stolen, the loop loses them too.** Its turns pass 10 ms, the line fills, and refused bets lose their place.
+
+## What to try, in order
+1. Split a hot market's work among cores, or keep entrances off its owner. Nothing smaller is left in [its profile](the-aide.md#what-is-left).
+2. Rebuild the busiest shard first.
+3. Trace the funded day's collapse, and the two seconds after a return.
+
+## Other drills
+Each ran three times on the same kind of VM. Those of `69751755` still had [the loop's priority](the-aide.md#what-failed). The nodes of `f1015449` took the same load, in turn.
+
+| Drill | `f1015449` | Today | At |
+| --- | --- | --- | --- |
+| `peak`: p50, p99.9, µs | 42.6, 70, 76; 41.8, 55, 60; 42.0, 60, 57 | 44.1, 56, 62; 44.1, 59, 59; 42.7, 54, 60 | `04dd8853` |
+| With deadlines | 84, 106, 67; 82, 94, 56; 84, 97, 64 | 77, 90, 57; 77, 94, 59; 62, 91, 57 | `69751755` |
+| One market, offered 500,000: p99.9 | 3,574; 3,553; 4,571 | 237; 1,247; 222 | `69751755` |
+| Capped, offered 300,000 | 2,486; 2,742; 3,109 | 255 (void); 207; 144 | `69751755` |
+| Funded peak: p99.9, µs | | 156, 112 (void); 184, 90; 128, 86 | `69751755` |
+| With limits | | 150, 110 (void); 126, 92; 186, 94 | `69751755` |
+| `region-loss`: p99.9 around it | | 340 (void); 314; 336 | `04dd8853` |
+| `overload --times 1.2`: refused, longest wait | | 508,000, 3,451 (void); 377,000, 3,596; 142,000, 2,296 | `04dd8853` |
+
+So the plain peak costs what it did in `f1015449`, and its median is 1 to 2 ms longer.
+
+## The first table
 2027-01-10. **The big day misses its limits, and one loop is why.** In a burst the machine has 6 to 8 idle cores, while the busiest loop works 84 to 88% of the time and its line grows to seconds.
 
-## Method
+### Method
 `homeward drill big-day` at `9988b18f`, with defaults: 15 million plain bets in 120 s, on 4+4+3 nodes that share one 32-core AMD EPYC VM with the load and the relay. Every answer was right.
 The accounts are not funded, and the nodes had no machines of their own. **The table is of one run.** In the only other that finished, the VM's host took 20 of the 32 cores, and the median wait was 78 s. Its audit passed too.
 Three more, two of them on a busy host, were cut off at 260 s with no report.
@@ -14,7 +78,7 @@ A script read `/proc` twice a second, and each node's `/metrics` once a second.
 - **Loop** is the rate of `homeward_turn_seconds_sum`, and **sync** the mean of `homeward_sync_seconds`. **Line** is each node's highest `homeward_line_wait_seconds`. Each gives the middle node, and then the worst.
 - p50 is that of the phase's middle second. p99 and p99.9 are those of its worst.
 
-## The table
+### The table
 Times are in ms.
 
 | Phase | Least | p50 | p99 | p99.9 | Goal | Computing, cores | In the kernel | Waiting for a core | Load and relay | Idle | Loop, % | A turn | Sync | Line |
@@ -34,7 +98,7 @@ Over the whole day p50 was 119, p99 1,699 and p99.9 2,546. The goals are for 10 
 
 **The least** is one round trip and a sync: 35 + 1, or 50 + 1 to the witness. A bet whose deadline needs fresh readings of the clocks pays a second round trip. For a loss it is [the failover's roofline](changes-of-owner.md).
 
-## Why the last were last
+### Why the last were last
 - **In a burst: more work on one node.** 69 to 76% of the bets over 150 ms were on the hot market, which has 60% of the traffic. In the first two bursts the middle node had no line at all.
   The busiest loop's turns grow from 2 ms to 9. We take it for the hot market's owner, which also serves its share of calls and reads, and follows other shards.
 - **A burst of 2 s hides this.** With `--duration 48s`, the worst second of a burst with no fault was 208 to 283 ms, in two runs at `d6d0c50c`. At full length the waits rise sharply from the third to the fifth second. What tips them is not traced: hedges begin at 120 ms, and so add work just then.
@@ -42,7 +106,7 @@ Over the whole day p50 was 119, p99 1,699 and p99.9 2,546. The goals are for 10 
 - **In the calm, bets wait for the network,** and not for the machine. A p50 of 105 is three round trips, where two should do. At a three-hundredth of the load it is 77. We have not accounted for the other 28 ms.
 - **Threads wait for a core while cores are idle:** 4 cores' worth in the calm, and 9 to 11 in a burst. The disk is never more than 6 ms of an answer.
 
-## What to try, in order
+### What to try, in order
 1. Take the entrance's work, and the following of other shards, off the loop that owns a hot market.
 2. Find what `north-2` spends in a rebuild.
 3. Trace one calm bet, hop by hop.
