@@ -106,12 +106,13 @@ func isLateInItsDay(t schema.Micros) bool { return t%schema.Day >= schema.Day-La
 //
 // That does not matter to a debit which will be provisional. It would be accepted in any later period too, and if it is
 // counted in the wrong one, then its market does not place the bet, and the stake comes back. See schema.Verdict.EndDay.
+// No rejection is provisional, whatever its reason.
 func (g Guard) NeedsCheckedClock(req *schema.Request, now schema.Micros) bool {
 	if req.Op != schema.Debit {
 		return g.TurnsOnClock(req)
 	}
 	a, ls := g.draft.accounts.withLimits(req.Account)
-	return ls.bound(schema.Debit) && (isLateInItsDay(max(now, a.time)) || !ls.leaveRoom(req.Sum()))
+	return ls.bound(schema.Debit) && (isLateInItsDay(max(now, a.time)) || !ls.leaveRoom(req.Sum()) || a.rejectSpending(schema.Debit, req.Sum()) != 0)
 }
 
 // LimitsBets reports whether any limit counts an account's debits.
