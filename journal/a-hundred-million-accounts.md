@@ -37,7 +37,7 @@ It needs the size of the accounts before them, so a fold merges twice: once to m
 The aim was that no turn passes 25 ms while accounts are opened. With 50 million, 692 of 125,000 did, and 7 passed 100 ms. The machine was shared, with up to 17% of its time stolen, and the node had two cores for its loop, its merges and its gateway.
 A run of 5 million measured the loop's own CPU in each long turn: 3 to 9 ms, in turns of 25 to 88. The large run did not, so it may hide a cause of its own. Repeat it on a quiet machine.
 We did repeat it, at 120,000 accounts a second, but on four cores of a machine that was as busy. 1,439 of 57,754 turns passed 25 ms. None used that much of the loop's own CPU: the most was 23 ms, and 17 with 5 million accounts.
-That leaves out the loop's helpers. A saturated turn may by design serve for 12 ms and then finish a replica in 9 more, so the aim has little slack even with cores of its own.
+That leaves out the loop's workers. A saturated turn may by design serve for 12 ms and then finish a replica in 9 more, so the aim has little slack even with cores of its own.
 No run had bets, or accounts with limits. After a long day of bets each run repeats the accounts that changed in it, and a boot reads every copy, at about 200 ns.
 
 A checkpoint still encodes up to 32,000 accounts in one turn, or eight times that if the index is behind. That is bounded, and it is the longest step that is left.

@@ -73,7 +73,7 @@ A pair gives the middle node and then the worst, or for p99.9 the middle second 
 
 ### The hot owner
 In a burst with no fault and little steal on that node, its loop works 71 to 86% of the time, and 2.6 to 3.7 of its cores idle. That is little to spare: in run 1 it lost 2.4 cores in the last burst, and bets waited 5 s.
-Of 4 s of run 4's first burst, its loop and the helpers spent 1.5 s taking calls and 0.8 s applying them. Within those, 0.8 s went on fetching keys and totals from memory, and 0.4 s on deciding.
+Of 4 s of run 4's first burst, its loop and its workers spent 1.5 s taking calls and 0.8 s applying them. Within those, 0.8 s went on fetching keys and totals from memory, and 0.4 s on deciding.
 
 | It sent, Mbit/s | Calm | Burst |
 | --- | ---: | ---: |

@@ -82,3 +82,7 @@ The others are opened through `SendAll`, at 540,000 writes a second on the busy 
 
 ## Decide again if
 A regulator's period does not end at midnight in UTC. The verdict would then name the period's end, and not a day.
+
+## A rejection that was dated early
+Seeds 17995795520901 and 17995796340649 failed, after about 40,000 had passed. A debit that its limits had room for skipped the check of the clock, but was then rejected for a freeze.
+An owner that had been frozen dated it 6 s early. The outcome was right, and no limit counted it. A debit that will be rejected for any reason now waits for the check.

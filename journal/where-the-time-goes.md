@@ -1,11 +1,11 @@
 # Where the time goes
 
-2027-01-10. **On a quiet host the big day's p99.9 is 0.6 to 1.8 s, where it was 2.5. It still misses its limits, and the hot market's loop is still why.**
+2027-01-10. **On a quiet host the big day's p99.9 is 0.5 to 0.7 s, where it was 2.5. With up to one core stolen it is 1.8 to 2.3 s. It still misses its limits, and the hot market's loop is still why.**
 That loop has about a tenth to spare in a burst. Whatever takes more, be it a rebuild, a failover's backlog or the VM's host, makes a line.
 
 ## Every run
-`homeward drill big-day --strict` at `ab5c69cc`, with defaults: 15 million plain bets in 120 s, on 4+4+3 nodes that share one 32-core AMD EPYC VM with the load and the relay. Every answer was right in all six.
-[The same day on separate machines](a-machine-for-each-node.md) has its own table. Times are in ms. "Stolen" is the most cores that the host took in any phase. Runs 4 to 6 were profiled for 2 s after the second loss.
+`homeward drill big-day --strict` at `ab5c69cc`, with defaults: 15 million plain bets in 120 s, on 4+4+3 nodes that share one 32-core AMD EPYC VM with the load and the relay. Runs 7 to 9 are of `0f6900bb`, which prefetches more. Every answer was right in all nine.
+[The same day on separate machines](a-machine-for-each-node.md) has its own table. Times are in ms. "Stolen" is the most cores that the host took in any phase. Runs 4 to 9 were profiled for 2 s after the second loss.
 
 | Run | Stolen | p50 | p99.9 | Worst calm 10 s | Worst with a burst or rebuild | First loss | Loss in a burst | Slowest close | The rebuild, s |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -16,11 +16,15 @@ That loop has about a tenth to spare in a burst. Whatever takes more, be it a re
 | 4 | 0.4 | 109 | 1,810 | 627 | 1,734 | 378 | 2,148 | 630 | 20.5 |
 | 5 | 0.0 | 103 | 562 | 198 | 336 | 384 | 735 | 395 | 17.9 |
 | 6 | 0.0 | 103 | 705 | 198 | 535 | 389 | 838 | 471 | 24.7 |
+| 7 | 1.1 | 106 | 2,286 | 298 | 2,474 | 376 | 648 | 361 | 26.9 |
+| 8 | 0.0 | 101 | 507 | 194 | 225 | 381 | 603 | 399 | 17.0 |
+| 9 | 0.0 | 102 | 602 | 213 | 240 | 387 | 797 | 420 | 22.6 |
 
 Runs 1 and 2 failed the limit of 10 s. Run 4 lost no more than 0.4 cores, but its nodes spent up to a third more in the kernel than those of 5 and 6.
+So did run 7's. Each was the first on a new VM. In all nine, markets that stayed passed their 250 ms at both losses.
 
 ## The table
-This is run 6, the middle one of the valid three. [The columns and the least](#method) are as before. The loop is the middle node's and the busiest's, and the turn and the sync are the busiest's.
+This is run 6, the middle one of runs 4 to 6. [The columns and the least](#method) are as before. The loop is the middle node's and the busiest's, and the turn and the sync are the busiest's.
 
 | Phase | Least | p50 | p99 | p99.9 | Goal | Computing, cores | In the kernel | Waiting for a core | Load and relay | Idle | Loop, % | A turn | Sync |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -37,7 +41,7 @@ This is run 6, the middle one of the valid three. [The columns and the least](#m
 ## Why the last were last
 - **After the loss in a burst: more work on one node.** The new hot owner has every entrance's work and 0.4 s of backlog, while 13 cores idle. Its profile has few reads.
 - **That owner has restarted, so its table of totals is not known to be whole.** Only markets that were large at the restart are recounted. So each new account is looked for in every layer of the filter, which was about 15% of the shard's time. The same holds in the second and fourth bursts.
-  Those probes are now prefetched. A market that has only its creation at a restart could simply count as whole.
+  Those probes are now prefetched. In quiet runs the worst burst then fell from 336 and 535 ms to 225 and 240, although the builds were not timed alternately. A market that has only its creation at a restart could simply count as whole.
 - **In the rebuild, the hot shard comes last,** since it is the largest, and the second copy waits for the first. So its replicas in South are loaded in the middle of the burst.
 - **When North returns,** its catching up costs two seconds of slow bets in both regions, which is not traced. Handing the hot shard home costs 2,500 more, and 1,000 is all that the limit allows.
 - **With cores stolen, the loop loses them too.** Its turns pass 10 ms, the line fills, and refused bets lose their place.
