@@ -151,6 +151,16 @@ func TestAFrozenOwnerOfAnotherShardCountsEachBetInItsOwnDay(t *testing.T) {
 	}
 }
 
+// The limit has room for the bet, but the balance has not. The referee holds the debit's time against true time.
+func TestAFrozenOwnerOfAnotherShardDatesNoRejectionEarly(t *testing.T) {
+	t.Parallel()
+	s, bet := limitedStory(t, 1000)
+	bet.Market, bet.Bet.Stake = storyMarket, 900
+	if rec, _ := s.wakeFrozenOwner(bet); rec.Outcome != schema.Rejected {
+		t.Errorf("got %+v", *rec)
+	}
+}
+
 // The market's owner is frozen too, and hears only the account's until it has the debit. Its old readings of the others still agree.
 func TestAFrozenOwnerOfAnotherShardIsNotCoveredByAFrozenMarket(t *testing.T) {
 	t.Parallel()
