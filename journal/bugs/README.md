@@ -24,6 +24,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
+- [An operator is asked for although every voter could elect](an-operator-is-asked-for-too-soon.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
