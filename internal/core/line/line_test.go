@@ -45,8 +45,8 @@ func TestABurstThatTheClusterCanCarryHardlyWaits(t *testing.T) {
 		from int
 		hot  bool
 	}
-	each(t, []burst{{0, false}, {0, true}, {1000, true}, {50_000, false}, {50_000, true}}, func(t *testing.T, b burst) {
-		m := newModel(300_000, usualPath)
+	each(t, []burst{{0, false}, {0, true}, {1000, true}, {50_000, false}, {50_000, true}, {100_000, false}, {100_000, true}}, func(t *testing.T, b burst) {
+		m := newModel(270_000, usualPath)
 		before, c := bets(b.from), bets(250_000)
 		before.hot, c.hot = b.hot, b.hot
 		m.run(time.Second, before)
@@ -156,6 +156,47 @@ func TestAHiccupOrAFailoverCostsNoMoreThanItsLength(t *testing.T) {
 		m.drain()
 		wantAll(t, c, stall+usualPath+5*ms)
 	})
+}
+
+// Nobody tells the line of this stall.
+func TestAHiccupOfEveryShardCostsNoMoreThanItsLength(t *testing.T) {
+	type hiccup struct {
+		rate  int
+		stall time.Duration
+	}
+	each(t, []hiccup{{40_000, 250 * ms}, {150_000, 200 * ms}}, func(t *testing.T, h hiccup) {
+		m := newModel(400_000, usualPath)
+		c := m.run(time.Second, bets(h.rate))
+		m.capacity = 0
+		m.run(h.stall, c)
+		m.capacity = 400_000
+		m.run(500*ms, c)
+		m.drain()
+		wantAll(t, c, h.stall+usualPath+5*ms)
+	})
+}
+
+func TestALongFailoverWithLessCapacityToSpareCostsNoMoreThanItsLength(t *testing.T) {
+	t.Parallel()
+	m := newModel(200_000, usualPath)
+	c := m.run(time.Second, bets(60_000))
+	m.stop(0, 1, 2, 3)
+	m.run(time.Second, c)
+	m.stop()
+	m.run(time.Second, c)
+	m.drain()
+	wantAll(t, c, time.Second+usualPath+5*ms)
+}
+
+func TestSuspensionsForAStoppedShardHoldUpNoneOfTheirTokensOthers(t *testing.T) {
+	t.Parallel()
+	stops := func(c *client) { c.op, c.priority = schema.SetStatus, call.Stop }
+	m := newModel(100_000, usualPath)
+	m.stop(0)
+	others := bets(5000).with(stops).with(func(c *client) { c.far = true })
+	m.run(5*time.Second, bets(50_000).onOneMarket().with(stops), others)
+	m.drain()
+	wantAll(t, others, usualPath+farther+ms)
 }
 
 func TestAShardThatStaysStoppedHoldsUpNoOther(t *testing.T) {
@@ -332,7 +373,7 @@ func TestAStreamThatKeepsToItsCreditsUsesTheLineAndIsSeldomRefused(t *testing.T)
 
 	for _, surge := range []*client{bets(10 * capacity), bets(10 * capacity).onOneMarket()} {
 		m.run(3*time.Second, surge.with(keepingToCredits), bets(capacity/4).byAnother())
-		if m.drain(); surge.refused+surge.expired > surge.heldBack/20 {
+		if m.drain(); surge.refused+surge.expired > surge.decided/100 || surge.heldBack == 0 {
 			t.Error(surge)
 		}
 	}
