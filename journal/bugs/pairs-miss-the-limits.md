@@ -82,7 +82,8 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 The rest takes a full replica that may skip entries, and a transport that can withdraw frames. Where the laggard has the only ledger left, nothing could meet the 10 s.
 
 `2+2+1/starved@north/starved@south-1` stalled for 10 to 19 s in 8 seeds of 96, even with [two causes mended](a-crowd-reaches-a-starved-voter.md). The waiting bets were forwarded to the starved owner in the first second,
-before its path was known to be narrow. Rounds from the first overdue frame left 7 seeds, and rounds for every starved peer 4, and we kept neither. Since a starved owner [hands over after one stall](../changes-of-owner.md#a-starved-owner), none of 96 has missed.
+before its path was known to be narrow. Rounds from the first overdue frame left 7 seeds, and rounds for every starved peer 4, and we kept neither. Since a starved owner [hands over after one stall](../changes-of-owner.md#a-starved-owner), none of 96 missed, and its test was cut to 12.
+At `afabfe13`, 3 of the 96 miss again, with stalls of 10.2, 13.8 and 16.0 s. That is not traced. `TestAStarvedOwnerBesideAStarvedRegionStopsNoShardInAnySeed` is expected to fail.
 
 Three more causes showed in the cells with a one-way cut and a thin uplink, and are mended. A neighbour inherited the tail that could not cross the thin link. A witness won again before a slow replica had stood.
 And an owner gave up for want of progress, although its replacement was far behind. `2+2+1/one-way-cut@north:south/uplink-thin@witness-1` then missed in none of 8 timings, and in 2 before.

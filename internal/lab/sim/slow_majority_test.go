@@ -19,6 +19,7 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	for cause, name := range map[string]string{
 		"a laggard is needed":    "1+1+1/starved@north-1/dead@witness-1",
 		"the only relay is thin": "1+1+1/uplink-thin@north-1/one-way-cut@south:witness",
+		"that relay, both ways":  "1+1+1/uplink-thin@north-1/cut@south:witness",
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -46,7 +47,22 @@ func TestAStarvedOwnerBesideAStarvedRegionStopsNoShard(t *testing.T) {
 		t.Skip("each seed takes a second or two")
 	}
 	t.Parallel()
-	for seed := range uint64(12) {
+	requireNoStallBesideAStarvedRegion(t, 12)
+}
+
+// About one seed of thirty still misses, and any change to the node deals them anew.
+func TestAStarvedOwnerBesideAStarvedRegionStopsNoShardInAnySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or two")
+	}
+	t.Parallel()
+	if !knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet for") {
+		requireNoStallBesideAStarvedRegion(t, 96)
+	}
+}
+
+func requireNoStallBesideAStarvedRegion(t *testing.T, seeds uint64) {
+	for seed := range seeds {
 		result := mustFindCell(t, "2+2+1/starved@north/starved@south-1").Play(seed, nil)
 		if result.Violation != nil {
 			t.Fatal(result.Violation)
