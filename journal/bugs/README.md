@@ -24,7 +24,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
-- [An operator is asked for although every voter could elect](an-operator-is-asked-for-too-soon.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
@@ -605,5 +604,6 @@ These, and all below, are mended.
 - [The audit ignored a suspension's mark](audit-ignores-blanket.md)
 - [Checks that failed by chance, or could not fail](checks-that-failed-by-chance.md)
 - [The referee forgot the first of two salvages](the-referee-forgets-the-first-salvage.md)
+- [The referee missed a refused boot, and took a call for an operator as needless](an-operator-is-asked-for-too-soon.md)
 - [The upgrade tests failed when a revoked token's bet took two attempts](a-test-wants-a-denial-at-the-first-attempt.md)
 - [`audit` reported broken promises for a load that ran through the upgrade](audit-fails-an-old-history.md)

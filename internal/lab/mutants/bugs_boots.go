@@ -48,6 +48,11 @@ var bootsBugs = []bug{
 		"d.refused",
 	},
 	{
+		"Boots: take any old disk for a replaced machine", "core/node/replaced.go",
+		"d.refused || !last.disk",
+		"memory == lease.Old || d.refused || !last.disk",
+	},
+	{
 		"Boots: take any spare for a replacement", "core/node/replaced.go",
 		"return onAnotherMachine && wholeIn.Before(last.boot)",
 		"return d.refused || onAnotherMachine && wholeIn.Before(last.boot)",

@@ -61,6 +61,14 @@ type replacementSigns struct {
 	count   int
 	wholeAt int                  // The count when the disk that was last put back still lacked nothing.
 	disk    topology.Incarnation // At the last start.
+	// refusedIn is the last boot to have been refused, until a later one has caught up. The disk bears that sign meanwhile, and so does any copy of it.
+	refusedIn topology.Boot
+}
+
+// sawRefusal is for a boot that has been told of a later one. It makes no difference how that boot ends.
+func (s *replacementSigns) sawRefusal(boot topology.Boot) {
+	s.count++
+	s.refusedIn = boot
 }
 
 func (s *replacementSigns) sawDisk(disk topology.Incarnation) {
@@ -109,6 +117,9 @@ func (ref *referee) noteCommitted(r *replica, index, round uint64) {
 	}
 	t.counted = round
 	t.committed = max(t.committed, index)
+	if signs := &r.signs; signs.refusedIn != 0 && signs.refusedIn != r.boot() && !slices.ContainsFunc(r.machine.replicas, (*replica).awaitsVouch) {
+		signs.refusedIn = 0
+	}
 
 	if m := ref.membershipAt(r.synced.point(index)); m.index > ref.members.index {
 		ref.members = m
@@ -125,6 +136,8 @@ func (ref *referee) noteCommitted(r *replica, index, round uint64) {
 func (r *replica) knowsItsVouch() bool {
 	return r.rejoinedBy != 0 && r.commits.committed >= r.rejoinedBy
 }
+
+func (r *replica) awaitsVouch() bool { return r.referee.members.has(r.id) && !r.commits.vouched }
 
 // lossOnDisk returns what a boot from the disk as it is now would lack.
 func (r *replica) lossOnDisk() dataLoss {
