@@ -157,6 +157,124 @@ These lost no record: an owner's lease could outlast its successor's election du
 an owner read [could name the next epoch](bugs/owner-read-names-the-next-epoch.md), if its server stepped down while it read the disk; a local read [could show less than the one before](bugs/local-read-from-a-leaver.md), just after a swap;
 and a node that restarted [could wait for good](bugs/a-restart-replays-a-hole.md) at an entry that had rotted in every copy.
 
+## Every fix since `f1015449`
+
+- With millions of accounts, one deposit or a `books check` could hold up every bet of a node. A new name's self-exclusion was refused in a shard that had no room for accounts.
+- A node that was added [could get three times its share of owners](even-owners.md). The upgrade moves nothing: a region is evened out at its next add or drain.
+- After a loss, a payout or release that was rebuilt on a closed market could make a replica forget that market's escrow from plain accounts, and stop at its next plain payout. The log is right. An index that has already saved the wrong figure keeps it.
+- A node no longer stops at its start if a salvage empties a replica that was being rebuilt.
+- A suspension [no longer waits behind](bugs/a-stop-waits-behind-bulk-work.md) a paused stream, or behind an SDK's other calls. Each SDK now opens three connections to a node. A reader of the feed may pause for its 3 minutes behind a proxy too: add `send_timeout 4m` to your nginx.
+- One process now places [100,000 bets a second from Java, and 30,000 from TypeScript](../docs/performance.md#the-sdks). No SDK sends every bet twice when a node's line is long.
+- Every SDK [works up to 600 ms from the nodes](steady-sdks.md), takes every host that `init` does, and forgets a removed node. TypeScript keeps up in a busy program, and Java connects beside the JVM's proxy setting. Go's `Halt` [could go on for ever while a region was cut off](bugs/a-halt-is-outrun-by-its-hedge.md).
+- [An amendment changed the version that reopens a market which was created suspended](bugs/an-amendment-renames-a-suspension.md). Such a creation now has `beginsStop`, and is among the market's `suspensions`. For one from an earlier release, name the current version.
+- A replaced machine that still ran [could let both regions accept one key](bugs/a-replaced-machine-outruns-the-news.md), and a spare that no node could reach [could stop every shard in an outage](bugs/a-deaf-machine-stops-every-shard.md). Both remain possible until every machine is upgraded.
+- Such a machine [could also vote in an election by everyone](bugs/a-replaced-machine-votes-again.md), and have a key accepted twice. Once every node has protocol 14 in force, it counts as having lost its data, so it needs `recover` if no majority is left to vouch for it. So does a snapshot from before its node was erased or repaired, or one that starts with its clock behind.
+- `salvage` no longer [asks you to give up a sound copy's bets](bugs/a-failed-read-passes-for-another-history.md) because a node was slow or restarted.
+- With the witness out of reach and one region short of CPU, a shard [could stall for over 10 s](bugs/an-idle-path-to-a-starved-node.md).
+- An upgrade from `2920495c` [kept an old index that could lack the keys of a lost entry](bugs/a-kept-index-may-lack-a-lost-key.md). The replica now waits for the entry. An index that `f1015449` has kept stays in use.
+- The export's `statement` view [gave funded accounts wrong balances](bugs/the-exported-statement-ignores-funds.md). The next export replaces it, and `f1015449` then refuses that schema. A funded account's rows now include deposits, withdrawals and refunds, and their `position` is the entry's.
+- [A comment became part of a store's key or of a token, or hid a certificate](bugs/a-comment-becomes-part-of-a-key.md).
+- A node whose log a repair had emptied no longer [forgets a salvage's plan](bugs/a-stale-copy-undoes-a-saved-plan.md) when it restarts, and `status` no longer advises a restore for a sound shard beside a rotten one.
+- With `stand_in_after = "never"`, bets no longer [stop while a lagging region relays for the witness](bugs/a-shard-has-not-settled-after-its-faults.md). With stand-ins, such a region [catches up sooner](bugs/a-relay-catches-up-one-append-a-second.md).
+- `salvage` [called entries gone that its backup had](bugs/a-salvage-calls-gone-what-its-backup-has.md). It now mends from `--from` and the stores first.
+- `recover` [could lose bets over an old disk whose only proof had come late, or over a one-way link](bugs/a-mark-is-thrown-away.md).
+- [A repeated `reopen --prefix` ended a later suspension](bugs/a-repeated-reopen-ends-a-later-suspension.md).
+- `books resend` [ended the hold without some of a file's lines](bugs/resend-ends-the-hold-without-some-lines.md), [let a bet from the hold past a freeze or an exclusion](bugs/a-bet-from-the-hold-gets-past-a-resent-stop.md), and [refused suspensions and releases that had survived](bugs/resend-takes-a-blanket-for-a-suspension.md).
+  The retry of a funded bet [whose rejection was lost](bugs/a-lost-rejection-is-decided-afresh.md) could be accepted. A void that was made again after a loss [paid a plain account's wallet twice](bugs/a-repeated-void-pays-a-wallet-twice.md).
+- A file of payments [paid a cut amount, or paid again under a date in another language](bugs/a-cut-amount-is-paid.md), or [paid a joined copy](bugs/a-joined-copy-keeps-its-iso-date.md). A half-paid one [was refused](bugs/a-file-of-dates-cannot-be-finished.md) or [slow](bugs/a-half-paid-file-is-checked-pair-by-pair.md).
+
+These became quicker:
+
+- [Changes of owner cost less](changes-of-owner.md): a failover 20 ms, or 70 with a `notAfter`, and a handover 35. An owner that pauses for over 170 ms now always gives its shards up. A region whose links turn thin [is left in 0.8 s](leaving-a-slow-region.md), not 2.2. Shards do not go home in a burst, or over a link that is still thin.
+- [Payouts and releases go behind bets](bulk-money.md), so a large settlement takes about 15% longer. The log of a slow bet has `debiting_ms`, and `waited_for`, which may be its account's shard.
+- [Retries of old bets cost less](old-keys-and-growing-tables.md), above all during a rebuild. Allow [a third of `volume_bytes`](../docs/volumes.md#how-much-disk) more disk for each shard: a node that lacks it goes on as before.
+- [Recovery costs bets less](what-bets-leave-over.md). A region catches up with a hot market during a burst, and takes calls only once it has. Until then the Go SDK sends bets to the other region, even with a `Via`. Background work gives way to a burst.
+- One market takes [more bets a second](../docs/performance.md), in less memory, and a node that is nearly at its limit [uses one more core](the-aide.md).
+
+## Every fix in `f1015449`
+
+- **Bets got past a stop.** [Ending a freeze lifted a self-exclusion](bugs/ending-a-freeze-lifts-an-exclusion.md), and [a late reopen, or another trader's, ended a match's suspension](bugs/a-reopen-ends-another-suspension.md). So could [a reopen that an earlier release had lost](bugs/an-upgrade-forgets-a-leap.md).
+- **A file of payouts or deposits could [pay the wrong money](bugs/a-damaged-file-pays-the-wrong-money.md), [pay twice](bugs/a-respelt-file-pays-again.md), or be [refused and half made](bugs/a-refused-list-is-half-made.md).**
+  A second `payout --file` or `void` could [succeed before the money had arrived](bugs/a-settlement-succeeds-before-its-credits.md).
+- [A halt that had been ended could succeed, and one that was refused could halt shards](bugs/an-ended-halt-succeeds.md).
+- An export [left records beyond its cursor when its disk filled, and missed some edits of its files](bugs/an-export-beside-its-cursor.md). `market list` shows which markets are for funded accounts only.
+- `books check` [killed owners](bugs/the-books-overfill-a-frame.md) in a cluster with hundreds of shards, and [reported lost money if it was paused](bugs/a-paused-check-reports-lost-money.md). If you read the feed's `books` yourself, with 100 shards or more, join the messages up to the first cursor.
+- **[A restore](bugs/a-restore-drops-what-the-stores-hold.md) or [a salvage](bugs/a-salvage-passes-over-copies.md) could give up bets that a copy still held,** and `status` advised a restore where a salvage loses nothing.
+- A restore [took a salvage that had been abandoned](bugs/a-restore-prefers-an-abandoned-salvage.md), and left out every later bet. It now asks which generation to keep. Receipts also say [where a salvage cut each log](bugs/a-restore-revives-a-given-up-history.md).
+- `found` [began an empty ledger beside stores that held the old one](bugs/found-beside-an-earlier-ledger.md). Nodes that a salvage gave up [now stop once they hear of it](bugs/given-up-nodes-go-on.md).
+- An [interrupted salvage](bugs/a-salvage-forgets-it-is-unfinished.md) can always be run again. A restore [fills a linked or mounted `data/`](bugs/a-restore-replaces-a-link.md), and [a funded backup carries on](bugs/a-funded-backup-ends-at-its-restore.md) after it.
+- The steps of a salvage [showed bets to a revoked token, and to the operator's](bugs/obey-shows-bets.md). [One bad bit revived `first-admin`](bugs/a-bad-registry-revives-a-token.md).
+- [A late revocation ended the next token of that name](bugs/a-late-revocation-ends-a-namesake.md). If you call `RevokeToken` yourself, send the token's `id`.
+- `actions` [lacked every salvage, and could lack a `recover`](bugs/actions-lack-a-salvage.md).
+- **An accepted bet could vanish, or be decided twice.** A closed market with [many removed selections](bugs/a-long-row-spoils-the-index.md) hid other closed markets, or crashed its shard at every start.
+  A rebuild could [copy half each of two index files](bugs/a-rebuild-joins-two-runs.md). To learn whether a key was decided twice, take a new backup and run `homeward backup --verify` on it.
+- A node [could not be rebuilt](bugs/no-rebuild-past-a-lost-entry.md) past an entry that had rotted on every disk. It now copies the rest, and only the calls that need that entry are undecided.
+- A rebuild could [wait for ever for a store](bugs/a-rebuild-waits-for-a-store.md), and a node that [lost its stubs](bugs/lost-stubs-fill-the-disk.md) filled its disk.
+- **`recover` could [lose bets over a disk that had been put back](bugs/evidence-of-a-commit-is-forgotten.md),** although a remaining node had known better.
+- **A machine that was replaced but never stopped could [let both regions accept one key](bugs/a-replaced-machine-comes-back.md).** Only the one that started last now takes part. Still stop it first.
+- **A node whose log is repaired to [before a salvage](bugs/a-repair-forgets-a-salvage.md) now rebuilds itself,** and `status` no longer [calls a sound disk old](bugs/a-mark-from-before-a-catch-up.md).
+- **A node lets no record be replaced that it could not copy to `set-aside/replaced.jsonl`.** It stops, or waits for room.
+- Shards could wait for [added nodes that never ran](bugs/adds-that-never-ran-block-a-start.md) or for [a lost vote](bugs/a-lost-vote-holds-up-an-election.md), or [leave a sound node](bugs/a-neighbour-back-from-a-cut.md) whose neighbour had been cut off.
+- In HTTP/2, [a malformed header ended its whole connection](bugs/a-bad-header-ends-a-connection.md), and behind nginx [a refusal could break, or fail another call](bugs/a-second-reset-breaks-a-refusal.md).
+- After a salvage or a restore, one bad bit could make reconciling [accept a rejected bet](bugs/reconciling-passes-over-a-bad-entry.md), and it waited for stores that it did not need.
+- A node's graceful stop could [hang or end a TypeScript program](bugs/typescript-meets-a-goaway.md).
+- A store that had rotted or been destroyed [still counted as a copy](bugs/a-store-that-fails-counts-as-a-copy.md), and rot in S3 was never repaired.
+- Nodes that were put back to a snapshot [replaced the stores' longer receipts](bugs/a-rollback-replaces-longer-receipts.md). They now keep them, and raise the new alert `HomewardLedgerWentBack`.
+- Stores [work with Object Lock, and behind a proxy that answers in chunks](bugs/s3-as-it-is.md). The feed no longer waits for a dead store while the other is well.
+- The TypeScript SDK could [call a write invalid that had committed](bugs/typescript-believes-too-much.md), and dropped a misspelt field in silence.
+- `node restart` refuses [while a store of evicted volumes is down](bugs/a-restart-beside-a-dead-store.md), since it could not finish.
+- `status` [fails unless it can say that bets are safe](bugs/doubt-exits-zero.md), and `--json` is printed even if no node answers. Rot in two sites pages, as `HomewardNoSoundCopy`.
+- `status` could [call bets safe, or a shard whole, without evidence](bugs/safe-for-want-of-bad-news.md), [miss a fork](bugs/a-fork-passes-for-a-dead-node.md), and [advise a step that failed or gave up bets](bugs/advice-that-cannot-be-followed.md). The alerts and the console [now share its verdict](bugs/alerts-judge-for-themselves.md).
+- A witness with a small budget [stayed full after a shard had left it](bugs/a-former-seat-keeps-its-tail.md).
+- [The checks](bugs/checks-that-passed-wrongly.md) of `node restart` and `region empty` could pass wrongly.
+- Many removed selections could [make a message too large for a gRPC client](bugs/removed-selections-burst-a-message.md). `certificate roll switch` [went on after a failed `roll add`](bugs/a-switch-follows-a-failed-add.md).
+- `mend` [could not bring back more than four volumes](bugs/mend-sees-only-four-volumes.md) that both stores had lost.
+- A node whose disk had hung [held its calls for 2 s](bugs/a-hung-disk-holds-its-calls.md).
+- An emptied region that had taken over from a dead one [was never ready](bugs/an-emptied-region-is-never-ready.md).
+- After a loss, [a lost penny could reverse a whole payout](bugs/a-lost-penny-reverses-a-payout.md). The payout now stands, so `fundedEscrow` can be negative. [Bets that are refunded are named](bugs/refunds-after-a-loss-go-unnamed.md), and [reconciling that cannot end raises an alert](bugs/reconciling-cannot-fail.md): install the new `alerts.yml`.
+- `books check` [waited for a dead node several times](bugs/each-short-read-waits-for-a-dead-node.md).
+- [A full batch could be refused](bugs/a-full-batch-is-refused.md) by `AmendMarkets`, or with `wantsCredits`. [Two tokens could share one allowance](bugs/two-tokens-share-one-allowance.md) in an overload.
+- Around a failover, a local read could [state too late an epoch](bugs/a-local-read-states-a-later-epoch.md).
+- `restore` and `verify` [see a second history in old pieces](bugs/a-fork-in-old-pieces-goes-unseen.md), and [revive nothing that a salvage may have given up](bugs/nothing-shows-where-a-salvage-cut.md). `serve --check` [refuses an unusable `data_dir`](bugs/serve-check-passes-a-bad-data-dir.md).
+- One revoked token could [stop and read a node that had missed its revocation](bugs/one-token-stops-a-lone-node.md). A node that took a removed name [could be turned away](bugs/a-reused-name-has-an-early-certificate.md) by a peer that missed its add.
+- Through nginx, a call with a `Proxy-Connection` header got no answer.
+- `recover` [notices a disk that was copied while idle, and refuses disks that are older than a store](bugs/an-idle-copy-passes-for-the-disk.md). `mend` [looks for lost volumes first](bugs/mend-comes-before-the-listing.md). `node restart` [waits for a node that is stopping, and works beside a lost volume](bugs/a-rolling-restart-misjudges-the-copies.md).
+- An export [cut off text that was added after a kill](bugs/an-export-cuts-off-added-text.md), and [could stop for good](bugs/an-export-cannot-carry-on.md).
+- [The feed fell silent for a second](bugs/the-feed-waits-for-a-silent-peer.md) after another node had failed. With the regions cut apart, [the only detour was rested for up to 16 s](bugs/the-only-detour-rests.md).
+- After a loss, [stakes that overfilled an escrow](bugs/huge-stakes-stop-reconciling.md) were refunded, or kept reconciling from ending.
+- A reader of the feed that was paused [called its node silent](bugs/a-paused-reader-calls-its-node-silent.md), in the Go SDK and the commands.
+- `salvage` [could not restart a shard](bugs/a-salvage-cannot-count-a-cut-back-replica.md) whose majority needed a replica that had just repaired a damaged log.
+- Once its volumes had left the disks, [a sparse market could not be settled](bugs/a-season-long-market-cannot-be-paid-out.md), and [a large void gave up partway](bugs/a-void-gives-up-behind-itself.md). Go's `SendAll` now outlasts `Patience` while a shard is answering: bound it with its context. [Suspending a large prefix](bugs/a-prefix-is-suspended-call-by-call.md) sent one call at a time.
+- [A wall clock that jumped years ahead](bugs/a-wild-clock-refuses-certificates.md) cut a running node off at its next reconnection.
+- One token can no longer queue any number of creations or changes. It may have 12,288 [of each kind](../docs/overload.md) unanswered at a node, and must send again any that are refused.
+- **A salvage [gave up the bets of a running node that no remaining registry listed](bugs/a-salvage-passes-over-an-added-node.md).**
+- [`/readyz` said 200 while no bet was taken](bugs/ready-while-no-bet-is-taken.md). `status` said that [shards which wait for room may start by themselves](bugs/stopped-for-room-may-start-by-themselves.md), and the console [showed a halt as a warning](bugs/a-halt-is-only-a-warning.md).
+- `books check --keys` [names rebuilt records](bugs/books-check-names-no-rebuilt-record.md), for which it reads the whole feed. `token revoke` [could call a node that was cut off](bugs/a-revocation-goes-to-a-cut-off-node.md), and fail.
+- [A list with an amended market was half made](bugs/lists-of-markets.md). `CheckMarkets` checks a batch and creates nothing. [A 65th halt was blamed on silent shards](bugs/a-halt-misreports-its-refusal.md), and one that races its own end is now undecided.
+- [A file joined to its reformatted copy paid twice](bugs/a-joined-file-pays-twice.md). [One kind of copy still does](bugs/a-joined-copy-keeps-its-iso-date.md). [One stopped shard kept `suspend --prefix` from suspending anything](bugs/a-stopped-shard-stops-a-prefix.md). [During the upgrade, a narrower reopen ended a wider suspension](bugs/protocol-12-keeps-one-suspension.md). [One that stopped midway held up the others](bugs/a-prefix-waits-for-a-shard-that-stops-late.md), and in Go outlasted `Patience`.
+- [The feed refused an account's prefix with capitals, and `haproxy.cfg` left `ReadAccounts` out of its limit for a frozen node](bugs/two-lists-leave-accounts-out.md).
+- With no store in reach, [a few funded bets on an old market stopped all others](bugs/stuck-bets-stop-a-whole-lane.md). Behind nginx, [one unready node stopped stock gRPC clients](bugs/a-watch-through-nginx-stops-a-client.md).
+- An operator's token [could not be revoked](bugs/a-token-that-one-node-lacks-is-not-revoked.md) once one node had dropped its hash.
+- [A burst on one market](bugs/a-burst-overruns-its-owner.md) left bets undecided and deposed live owners, and [one token's bulk work](bugs/bulk-work-needs-no-credit.md) failed others' bets and suspensions. At an owner, stops now go first and tokens take turns.
+- A node that crashed [hung if its log was not read](bugs/a-crash-waits-for-its-log.md). `serve` now makes standard error non-blocking, if that is a pipe or a socket.
+- Shards stalled for over 10 s [behind a starved node or a thin link](bugs/a-narrow-path-is-flooded.md), or [just after links had turned long](bugs/a-slow-start-over-a-long-path.md). Over a long path, [a restart handed nothing over](bugs/a-restart-hands-nothing-over-a-long-path.md), and [`region return` could wait for ever](bugs/a-region-change-waits-for-a-late-link.md).
+- Behind nginx, [a stream stayed silent after its node died](bugs/a-stream-hangs-behind-nginx.md). After a salvage, [a new disk doubted a new operator's token](bugs/a-new-disk-doubts-a-new-operator.md). `status` and `recover` now [name a node that has lost its registry](bugs/status-advises-a-recover-that-is-refused.md).
+- `mend` and `salvage` [have the nodes list the stores](bugs/an-unmissed-volume-goes-unmentioned.md). `books resend` [takes a lost void](bugs/resend-advises-paying-a-void-twice.md). A node that was given up [leaves its log untouched](bugs/a-given-up-node-packs-its-log.md). [No minority of fast clocks](bugs/a-fast-clock-dates-a-log-too-late.md) dates a record. A history from this `load` [needs this `audit`](bugs/audit-fails-an-old-history.md).
+- A client that read nothing [held megabytes of the kernel's memory](bugs/a-tokens-cpu-has-no-bound.md) for each connection.
+- In 2+2+3, a shard that [needed a full witness again](bugs/a-full-witness-is-needed-again.md) took no suspension, although both regions were up.
+- [A slow clock](bugs/a-wild-clock-refuses-certificates.md) refused a peer's newer certificate, and kept its node from starting. Where a fast one refuses a certificate, `status` now says so.
+- After a loss, `books check --keys` [did not name a bet whose rejection was lost](bugs/a-lost-rejection-is-not-named.md).
+- `recover` [compares the stores in the middle of an upgrade too](bugs/recover-reads-no-store-through-old-nodes.md). `mend` and `salvage` [notice a stored volume that was cut short](bugs/a-listing-misjudges-evicted-volumes.md).
+
+## The main fixes in `2920495c`
+
+- An export could [write into another schema](bugs/export-through-a-pool.md) through a pool such as PgBouncer, or [spoil a file that was rotated](bugs/export-into-a-touched-file.md).
+- Recoveries that accepted loss could lose more than they said, or start a second ledger. [Check your ledger](../CHANGELOG.md#check-your-ledger).
+- A revoked token could [still read from a node that was cut off](bugs/a-revoked-token-still-reads.md).
+- Shards stalled beside [very slow disks](bugs/a-slow-vote-looks-free.md) or [one full witness of three](bugs/one-full-witness-of-three.md). [A storm of connections](bugs/a-crowd-evicts-itself.md) got no answer, and a node [died with its log's reader](bugs/a-signal-ends-a-node.md).
+- The commands read a number with a leading zero as octal, so `--stake 0100` bet 64. Every number is now decimal.
+- `backup s3://…`, `backup file://…` and `backup HOST:/…` wrote into a local folder of that name, such as `./s3:/`. They are now refused: move that folder, and give its path.
+
 ## Other fixes since `ccb1f64`
 
 - `mend`, which no release had, could [take a damaged backup's entries](bugs/mend-takes-a-damaged-backup.md) from before the hash chain. If `verify` passes the backup that it used, it did not.

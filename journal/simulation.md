@@ -388,7 +388,7 @@ A bet that is sent ahead needed no exception. In `funds.pml`, `ONE_SHARD` interl
 **A miss.** A close that overtook the repair after a salvage had rebuildable bets refunded, and no seed said so: a refund balances the books, and no trader closed those markets.
 Now traders do, and a lost bet must come back if, and only if, its market was open or suspended in what the salvage kept. The first script of that found that
 a shard with no funded record took one refused question for a stopped shard, which is mended. It also showed that a bet whose `Settle` never arrived is aborted, and that
-a congested path sheds those. That stands, and [the manual](../docs/funds.md#after-a-salvage-or-a-restore) says so.
+a congested path sheds those. That stands, and [the manual](../docs/after-a-loss.md#reconciling) says so.
 
 **All 218 planted bugs are caught:** 118 by seeds, none later than seed 441, and 100 by the tests that they name. A first hunt of 201 gave each 300 seeds, and 18 survived.
 Twelve of those were caught by tests that existed. Three were the same as bugs that such tests catch, and have gone. These three needed a test of their own:

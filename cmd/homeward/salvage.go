@@ -78,7 +78,7 @@ const afterSalvage = `
 Generation %s has begun, halted. Its token is in %s.
 Give each client a new token, and check the ledger against your own records.
 If you have funded accounts, their money is on hold until you run homeward books resend,
-which ends the halt too: see docs/funds.md. Otherwise:
+which ends the halt too: see docs/after-a-loss.md. Otherwise:
 
   homeward market reopen --all --halt %s
 

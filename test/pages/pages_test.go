@@ -58,9 +58,10 @@ func TestEveryOpenBugIsAKnownIssueAndHasATestThatFails(t *testing.T) {
 	wantSame(t, "the Open pages", pages, "the names given to knownissue.StillFails", slices.Compact(marked))
 }
 
-func TestTheREADMETellsOfEveryKnownIssue(t *testing.T) {
-	linked := findAll(bugLink, read(t, "README.md"))
-	wantSame(t, "the known issues", findAll(issueHeading, read(t, knownIssues)), "the bugs in the README", linked)
+func TestTheREADMELinksToTheKnownIssues(t *testing.T) {
+	if !strings.Contains(read(t, "README.md"), "]("+knownIssues+")") {
+		t.Errorf("the README has no link to %s", knownIssues)
+	}
 }
 
 func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {

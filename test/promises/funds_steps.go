@@ -72,7 +72,7 @@ func (s *fundsStory) cashOut(part, parts int) {
 	})
 }
 
-// followTheSteps does what docs/funds.md asks after a loss, while every customer tries to stake or withdraw more than is theirs.
+// followTheSteps does what docs/after-a-loss.md asks after a loss, while every customer tries to stake or withdraw more than is theirs.
 func (s *fundsStory) followTheSteps() {
 	if len(s.customers) == 0 {
 		s.resend("--nothing")
