@@ -100,6 +100,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
 - [The tests that changed after `2920495c`](changed-tests.md): an independent verdict on each, and which are still weak.
+- [Those that changed after `f1015449`](changed-tests-of-the-line.md): two of them hid a miss of time.
 - [Checks that can fail](checks-that-can-fail.md): time in a drill's verdict, deadlines in the audit, and a real sync.
 
 **Speed**
