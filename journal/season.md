@@ -1,7 +1,7 @@
 # A season: the archive at 30 and 300 million bets
 
 **This stands.** Volumes, rebuilds, stores and the thin index were run together at the peak. A wiped node or region votes in under 1.5 s at both sizes, and 1 to 2 bytes a bet stay on each disk.
-What misses: a storm of old retries delays new bets by more than 10 ms, and neither large run reached the end of its audit. [The manual](../docs/archive.md#what-was-measured) has the current figures.
+What misses: a storm of old retries delays new bets by more than 10 ms, and neither large run reached the end of its audit. [The last figures](#the-last-figures) follow the runs.
 
 ## The runs
 All were on an idle machine of 32 cores, whose host took up to four of them.
@@ -20,6 +20,44 @@ All were on an idle machine of 32 cores, whose host took up to four of them.
 The machine could be had for only 15 minutes a run. The large run had six nodes a region so that its audit would be quicker, and one copy so that its history would be.
 That guess was wrong: it placed 480,000 bets a second, about as many as three nodes with two copies do. With one copy a wiped node has no neighbour, so it says nothing of the bytes between the regions.
 Its largest node had 500, 479, 549, 532, 546, 494, 502, 706, 475 and 617 MB after each tenth.
+
+## The last figures
+All nodes, the load and the stores, which were folders, shared one machine. Each figure is of one run, unless it gives a range.
+
+`homeward drill season` places a history on markets that it closes, and waits until that is evicted. At the peak it then retries old bets, and wipes a node and then a region.
+It wipes that region again, kills the other as soon as the first has its indexes, and audits it all. Both runs had 32 cores. The first is of an earlier build, with no second wipe, and retries that cost half as much again. The second has a quarter of the load, and shared its machine:
+
+| | `--volume-bytes 8MiB` | `--history 300000000 --nodes 6 --copies 1 --duration 54s --volume-bytes 16MiB --scale 0.25` |
+| --- | --- | --- |
+| Bets of history | 30 million | 300 million |
+| Left on each copy's disk | 1.8 bytes a bet | 0.9 |
+| The largest node, after the first tenth and at the end | 853 and 907 MB | 466 and 540 MB |
+| A wiped node votes, and has every copy | 0.3 and 3.8 s | 0.9 and 2.3 s |
+| A wiped region | 1.0 and 5.2 s | 1.5 and 2.8 s |
+| Sent between the regions | For the node, 0 of 193 MB. For the region, 334 of 627 | 86 of 107 MB, and 500 of 500 |
+| New bets' p99.9 meanwhile | 107 and 130 ms | 124 and 149 ms |
+| New bets' p99.9, before and beside 30,000 retries a second from the disks and 1,000 from the stores | 56 and 74 ms, in a later run. **That [misses](#old-retries)** the drill's limit, a rise of 10 | 67 and 63 ms |
+| Wrong answers | None | None. The audit took 137 s |
+
+| Later runs, on 32 cores | |
+| --- | --- |
+| The other region is killed once a wiped one has its indexes, with 20 million bets, six nodes and one copy | That took 1.5 s. Every shard took bets 0.6 s later, with no operator and no wrong answer |
+| New bets' p99.9 in each second before and beside those retries, with 30 million bets, while the host took two cores | 54 to 69 and 71 to 111 ms. **That still misses the limit** |
+
+[On separate machines](big-day-on-separate-machines.md) a rebuild has filled its donors' links, and lifted p99.9 to 470 ms in its worst second. The goal is 250.
+
+| With no archive: `bench/rebuild.sh PROGRAM 30000000 0.25`, on four busy cores | `ccb1f64` | Now |
+| --- | --- | --- |
+| Bytes a bet in each copy | 69.3 | 45.0 |
+| A wiped node votes, at a quarter of the peak | 24 to 33 s | 0.4 s |
+| It has every copy | 26 to 33 s | 4.9 to 5.8 s |
+
+| With 33 million bets from disks of `ccb1f64`, on four busy cores | Seconds | Memory |
+| --- | --- | --- |
+| Packing those disks, while 6,000 bets a second kept a p99.9 of 110 ms | 120 | |
+| `backup`, of evicted volumes | 61 | 230 MB |
+| `verify`, of the backup and of a store | 31 and 40 | 790 MB |
+| `restore` from one store, and the first start, which makes the indexes | 66 and 62 | 630 MB |
 
 ## Placing the history
 One copy was no quicker than two because the drill itself took 8 to 10 cores, as much as all the nodes. The SDK keeps a call for each bet, and most of its time went on touching those.

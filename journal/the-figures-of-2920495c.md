@@ -9,7 +9,7 @@ Unless said, a figure is from one audited run on one 32-core AMD EPYC VM, which 
 **Steal** is the share of the VM's time that its host withheld. The load's single calls wait out a node's [pushback](../docs/overload.md#what-a-client-sees) before they try again. A client that does not makes an overload worse.
 All were timed before one last change, `0e435e09`, by which a busy node collects garbage up to twice as often. [Every run, with its commit](the-release-figures.md).
 
-[Earlier figures](earlier-figures.md) cover higher rates on PostgreSQL, etcd, other faults, and up to twelve machines a region. [The archive](../docs/archive.md#what-was-measured) and [funds](#funds) have their own. [`make bench`](../bench/README.md) repeats many of them.
+[Earlier figures](earlier-figures.md) cover higher rates on PostgreSQL, etcd, other faults, and up to twelve machines a region. [The archive](season.md#the-last-figures) and [funds](#funds) have their own. [`make bench`](../bench/README.md) repeats many of them.
 
 ## The peak
 

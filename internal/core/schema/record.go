@@ -121,7 +121,7 @@ const (
 type Reason uint8
 
 // The reasons. Their numbers are stored, so new ones go at the end.
-// docs/code.md lists the other steps in adding one.
+// CONTRIBUTING.md lists the other steps in adding one.
 const (
 	UnknownMarket Reason = iota + 1
 	MarketSuspended
