@@ -44,7 +44,7 @@ tags:
       home and a number from 0, such as north/7.
   - name: FeedService
     description: |-
-      FeedService gives the systems behind Homeward every released record, once. Any
+      FeedService gives the systems behind Homeward every durable record, once. Any
       node serves the whole feed, and a cursor from one node is good at every other.
   - name: BackupService
     description: BackupService is what homeward backup reads.
@@ -1170,7 +1170,7 @@ paths:
     post:
       summary: |-
         Obey takes one step of homeward found, salvage or mend. Only those commands should
-        call it: the steps are private to a release, and one of them stops the node.
+        call it: the steps are private to a build, and one of them stops the node.
       operationId: ClusterService_Obey
       responses:
         "200":
@@ -1404,7 +1404,7 @@ paths:
     post:
       summary: |-
         MoveShard has a node of a shard's home own it, whenever that node can and is not drained.
-        A node that has no copy of the shard first takes the place of its owner's.
+        A node that has no copy of the shard is first given one, instead of its owner.
       operationId: NodeService_MoveShard
       responses:
         "200":
@@ -3054,7 +3054,7 @@ definitions:
         type: integer
         format: int64
         description: |-
-          How many items the stream may have unanswered from now on, if it has set wants_credits.
+          The allowance: how many items the stream may have unanswered from now on, if it has set wants_credits.
           A client that sends more gets resource_exhausted for those that the node's line has no room for.
       silentShards:
         type: array
@@ -3063,7 +3063,7 @@ definitions:
           format: int64
         description: |-
           The shards for which the node hears no owner, in order. They count from 0, North's
-          first. Items that wait for those use no credit, up to twice as many as there are credits.
+          first. Items that wait for those do not count against the allowance, up to twice its size.
   Protocol:
     type: object
     properties:
@@ -3282,7 +3282,7 @@ definitions:
         type: string
         description: |-
           The least time between two messages that are not full, up to 0.5 s. With zero, each record is
-          sent as it is released, and a node that can read every shard sends a following reader a message at
+          sent once it is durable, and a node that can read every shard sends a following reader a message at
           least every 50 ms. The default is zero if any of the five fields above is set, and otherwise 0.25 s.
       entries:
         type: boolean
@@ -3476,7 +3476,7 @@ definitions:
           $ref: '#/definitions/Suspension'
         description: |-
           The suspensions in force, oldest first. Empty if the only one is from before protocol 13,
-          or from a creation by an earlier release: version ends that.
+          or from a creation by an earlier build: version ends that.
   ReadMarketsRequest:
     type: object
     properties:
@@ -3678,7 +3678,7 @@ definitions:
         type: boolean
         description: |-
           For an accepted suspension, or a suspended creation: it stands beside any others, until a reopen names its version.
-          Before protocol 13 it took their place, and this is not set.
+          Before protocol 13 it replaced them, and this is not set.
       endsStop:
         type: string
         format: uint64
@@ -4229,8 +4229,8 @@ definitions:
       blanket:
         type: boolean
         description: |-
-          Marks a suspension as one of many, to be ended together. With market_version, it takes the
-          place of the newest suspension, if that is a blanket one of the same token, whose request id
+          Marks a suspension as one of many, to be ended together. With market_version, it
+          replaces the newest suspension, if that is a blanket one of the same token, whose request id
           is the same as far as the last colon. A retry repeats it.
   SetMarketStatusResponse:
     type: object
@@ -4323,7 +4323,7 @@ definitions:
           $ref: '#/definitions/Overdraft'
         description: The markets whose funded escrows are in debt. They are paged
           with debts, where each one's name has a Debt that may be empty.
-    description: ShardBooks sums up the funded money of one shard, at one place in
+    description: ShardBooks sums up the funded money of one shard, at one point in
       its log.
   Side:
     type: string
@@ -4376,8 +4376,7 @@ definitions:
       requestId:
         type: string
         description: This and the next two are from its record. A merged one may lack
-          them, as may one that an earlier release made. A creation has no request
-          id.
+          them, as may one that an earlier build made. A creation has no request id.
       askedBy:
         type: string
       since:

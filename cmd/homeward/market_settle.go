@@ -100,7 +100,7 @@ func newMarketVoid(f *requestFlags) *cobra.Command {
 to run again. It is refused if the market has a payout, and afterwards payouts are rejected.
 At a terminal it asks first. --timeout is how long it waits while no release is answered.
 
-It needs the role admin, or funds if a trader has closed the market already.`,
+It needs the role admin, or settling if a trader has closed the market already.`,
 		Example: "  homeward market void north.final",
 		Args:    wantArgs(1, 1),
 	}

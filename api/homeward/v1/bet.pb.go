@@ -535,11 +535,11 @@ func (x *Item) GetLimitPeriod() LimitPeriod {
 type PlaceBetsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// How many items the stream may have unanswered from now on, if it has set wants_credits.
+	// The allowance: how many items the stream may have unanswered from now on, if it has set wants_credits.
 	// A client that sends more gets resource_exhausted for those that the node's line has no room for.
 	Credits uint32 `protobuf:"varint,2,opt,name=credits,proto3" json:"credits,omitempty"`
 	// The shards for which the node hears no owner, in order. They count from 0, North's
-	// first. Items that wait for those use no credit, up to twice as many as there are credits.
+	// first. Items that wait for those do not count against the allowance, up to twice its size.
 	SilentShards  []uint32 `protobuf:"varint,3,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ShardBooks sums up the funded money of one shard, at one place in its log.
+// ShardBooks sums up the funded money of one shard, at one point in its log.
 type ShardBooks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as north/7.

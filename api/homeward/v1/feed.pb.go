@@ -46,7 +46,7 @@ type ReadFeedRequest struct {
 	// short of its first cancel, release or payout, and the last cursor goes on once it is set.
 	AllKinds bool `protobuf:"varint,8,opt,name=all_kinds,json=allKinds,proto3" json:"all_kinds,omitempty"`
 	// The least time between two messages that are not full, up to 0.5 s. With zero, each record is
-	// sent as it is released, and a node that can read every shard sends a following reader a message at
+	// sent once it is durable, and a node that can read every shard sends a following reader a message at
 	// least every 50 ms. The default is zero if any of the five fields above is set, and otherwise 0.25 s.
 	Linger *durationpb.Duration `protobuf:"bytes,9,opt,name=linger,proto3" json:"linger,omitempty"`
 	// Give the entries of funded accounts' statements too. Without this the cursor passes over them.

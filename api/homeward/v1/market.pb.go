@@ -397,7 +397,7 @@ type Suspension struct {
 	// What a reopen names to end it. Zero for a merged one, until the others have ended.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Blanket bool   `protobuf:"varint,2,opt,name=blanket,proto3" json:"blanket,omitempty"`
-	// This and the next two are from its record. A merged one may lack them, as may one that an earlier release made. A creation has no request id.
+	// This and the next two are from its record. A merged one may lack them, as may one that an earlier build made. A creation has no request id.
 	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	AskedBy       string                 `protobuf:"bytes,4,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
 	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
@@ -480,8 +480,8 @@ type SetMarketStatusRequest struct {
 	// suspension to end. A suspension or a close may leave it out, and is otherwise
 	// rejected unless the market is at this version.
 	MarketVersion uint64 `protobuf:"varint,4,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
-	// Marks a suspension as one of many, to be ended together. With market_version, it takes the
-	// place of the newest suspension, if that is a blanket one of the same token, whose request id
+	// Marks a suspension as one of many, to be ended together. With market_version, it
+	// replaces the newest suspension, if that is a blanket one of the same token, whose request id
 	// is the same as far as the last colon. A retry repeats it.
 	Blanket       bool `protobuf:"varint,5,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1294,7 +1294,7 @@ type ReadMarketResponse struct {
 	// The part of escrow that came from funded accounts, and can go only to them.
 	FundedEscrow int64 `protobuf:"varint,12,opt,name=funded_escrow,json=fundedEscrow,proto3" json:"funded_escrow,omitempty"`
 	// The suspensions in force, oldest first. Empty if the only one is from before protocol 13,
-	// or from a creation by an earlier release: version ends that.
+	// or from a creation by an earlier build: version ends that.
 	Suspensions   []*Suspension `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

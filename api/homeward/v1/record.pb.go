@@ -519,7 +519,7 @@ type Record struct {
 	// No client asked for this record. After a salvage or a restore, it was written to agree with a funded account's statement.
 	Rebuilt bool `protobuf:"varint,26,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	// For an accepted suspension, or a suspended creation: it stands beside any others, until a reopen names its version.
-	// Before protocol 13 it took their place, and this is not set.
+	// Before protocol 13 it replaced them, and this is not set.
 	BeginsStop bool `protobuf:"varint,27,opt,name=begins_stop,json=beginsStop,proto3" json:"begins_stop,omitempty"`
 	// For an accepted change of status after which the market is still suspended: the version in
 	// the record of the suspension that it ended, if any. Without begins_stop, it is a reopen.

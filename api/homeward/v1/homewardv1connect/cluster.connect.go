@@ -53,7 +53,7 @@ type ClusterServiceClient interface {
 	// A node that refuses answers failed_precondition.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
 	// Obey takes one step of homeward found, salvage or mend. Only those commands should
-	// call it: the steps are private to a release, and one of them stops the node.
+	// call it: the steps are private to a build, and one of them stops the node.
 	Obey(context.Context, *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error)
 }
 
@@ -123,7 +123,7 @@ type ClusterServiceHandler interface {
 	// A node that refuses answers failed_precondition.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
 	// Obey takes one step of homeward found, salvage or mend. Only those commands should
-	// call it: the steps are private to a release, and one of them stops the node.
+	// call it: the steps are private to a build, and one of them stops the node.
 	Obey(context.Context, *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error)
 }
 

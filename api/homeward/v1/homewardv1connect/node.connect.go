@@ -68,7 +68,7 @@ type NodeServiceClient interface {
 	// ReturnRegion lets an emptied region own its shards again.
 	ReturnRegion(context.Context, *connect.Request[v1.ReturnRegionRequest]) (*connect.Response[v1.ReturnRegionResponse], error)
 	// MoveShard has a node of a shard's home own it, whenever that node can and is not drained.
-	// A node that has no copy of the shard first takes the place of its owner's.
+	// A node that has no copy of the shard is first given one, instead of its owner.
 	MoveShard(context.Context, *connect.Request[v1.MoveShardRequest]) (*connect.Response[v1.MoveShardResponse], error)
 	// Restart has the node that receives it hand over its shards, and then start
 	// again from the program and the configuration that are now at their paths.
@@ -207,7 +207,7 @@ type NodeServiceHandler interface {
 	// ReturnRegion lets an emptied region own its shards again.
 	ReturnRegion(context.Context, *connect.Request[v1.ReturnRegionRequest]) (*connect.Response[v1.ReturnRegionResponse], error)
 	// MoveShard has a node of a shard's home own it, whenever that node can and is not drained.
-	// A node that has no copy of the shard first takes the place of its owner's.
+	// A node that has no copy of the shard is first given one, instead of its owner.
 	MoveShard(context.Context, *connect.Request[v1.MoveShardRequest]) (*connect.Response[v1.MoveShardResponse], error)
 	// Restart has the node that receives it hand over its shards, and then start
 	// again from the program and the configuration that are now at their paths.
