@@ -79,6 +79,13 @@ A part is now a sequence of pieces. A file for each shard's volume would have br
 
 `heads` first named each shard's last entry. But a backup leaves out the elections after a shard's last records, so it would have fallen short of them.
 
+## What it costs
+The times are of an earlier build.
+
+- Packing takes each replica about 0.5 µs a record for its piece, and 1.3 µs for its volume. It writes one file at a time, at 6 MiB a second, or faster if over 120 MiB or a lost copy wait.
+- An old retry decodes one block, in about 9 µs from a piece, or 30 to 50 from a volume. A page costs 35 µs for each block that it touches.
+- Memory holds 150 bytes for each file, 32 MiB of footers, and up to 16 bytes for each record being written. Up to 128 files stay open, beside those being read.
+
 ## How it was checked
 - `homeward dev` with 3+3+1 nodes and 24 shards a home, and `load --rate 40000 --hot-rate 16667`. Bytes a bet, for each copy:
 
