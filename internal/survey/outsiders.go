@@ -26,6 +26,7 @@ func outsiders(listed *pb.GetStatusResponse, contacts []Node) (forgotten, remove
 		n.Name, n.Generation = n.status.Node, n.generation().ID()
 		n.Site, seen[n.Name] = n.id().Site().String(), true
 		if !slices.Contains(listed.RemovedNodes, n.Name) {
+			n.unlisted = true
 			forgotten = append(forgotten, n)
 		} else if n.holdsEntries() {
 			n.summarize()

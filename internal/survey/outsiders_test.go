@@ -43,3 +43,24 @@ func TestASalvageTakesANodeThatAnOldListOfMembersLacks(t *testing.T) {
 		}
 	}
 }
+
+// A spare hears the members, and so learns their generation. They do not talk to it until its add has been made.
+func TestANodeWhoseAddFailedHasNoSlowLink(t *testing.T) {
+	w := surveytest.New()
+	statuses, spare := w.Statuses(), w.Status("north-2")
+	spare.Node, spare.Replicas = "north-3", nil
+	var file []client.Node
+	for _, s := range append(statuses, spare) {
+		file = append(file, client.Node{Name: s.Node, URL: serve(t, s)})
+	}
+	s, err := surveyorOf(file...).Take(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == spare.Node && n.Answered() }) {
+		t.Fatalf("the survey lacks %s: %+v", spare.Node, s.Nodes)
+	}
+	if found := s.Diagnose(false).Troubles; len(found) > 0 {
+		t.Errorf("in a cluster that is well, it finds %+v", found)
+	}
+}

@@ -97,6 +97,7 @@ type Node struct {
 	outdated      bool           // It is running. See errOutdated.
 	spare         int32          // Which of the surveyor's tokens it accepted. Zero is the cluster's own.
 	next          *pb.Generation // One that it has saved, and not begun.
+	unlisted      bool           // The list of members lacks it. See outsiders.
 	ownsElsewhere bool           // It is foreign, and owns shards of its own generation.
 }
 

@@ -144,9 +144,11 @@ func (e examination) nodesHeardOnly() []Trouble {
 	}}
 }
 
-// uplinksBad leaves out a node that has just started, and is still dialling.
+// uplinksBad leaves out a node that has just started, and is still dialling. It also leaves out one whose add
+// was never made: the members do not talk to it, however good its link is.
 func (e examination) uplinksBad() (found []Trouble) {
-	for _, n := range e.where(func(n *Node) bool { return e.hasBadUplink(n) && n.Unvouched == 0 }) {
+	neverAdded := func(n *Node) bool { return n.unlisted && n.Replicas == 0 }
+	for _, n := range e.where(func(n *Node) bool { return e.hasBadUplink(n) && n.Unvouched == 0 && !neverAdded(n) }) {
 		abroad := e.where(func(other *Node) bool { return other.Site != n.Site })
 		state := LinkDown
 		if (nodes{n}).hearDirectly(abroad) {
