@@ -36,6 +36,8 @@ var cases = map[string]func(*Case){
 	"floors":                  floors,
 	"founding":                founding,
 	"funds":                   funds,
+	"funds-at-midnight":       fundsAtMidnight,
+	"the-line":                theLine,
 	"funds-restored":          fundsRestored,
 	"funds-salvaged":          fundsSalvaged,
 	"later-lives":             laterLives,

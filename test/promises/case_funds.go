@@ -27,12 +27,19 @@ type fundsStory struct {
 func newFundsStory(c *Case) *fundsStory {
 	s := &fundsStory{Case: c}
 	s.connect(new(Books))
+	if s.Limits {
+		s.verdict.Met = append(s.verdict.Met, "limits")
+	}
+	if s.Burst > 0 {
+		s.verdict.Met = append(s.verdict.Met, "burst")
+	}
 	return s
 }
 
 func (s *fundsStory) connect(books *Books) {
 	cluster, err := openCluster(filepath.Join(s.dir, "cluster.json"), s.nodes...)
 	must(err)
+	books.Start, books.Timed, books.FundedOnly = s.began, s.Limits, s.FundedOnly
 	var ctx context.Context
 	ctx, s.hangUp = context.WithCancel(context.Background())
 	s.load = &fundsLoad{fundsClient: &fundsClient{laterClient: newLaterClient(ctx, s.Case, cluster), books: books}}
@@ -68,6 +75,11 @@ func (s *fundsStory) forItsSeconds(turn func()) {
 
 // fail plays one episode. With an archive, a store may be away throughout. Once the stores have the only copies, they have episodes of their own.
 func (s *fundsStory) fail() {
+	defer s.load.burstSoon()()
+	if s.Limits && s.Setup.Nodes > 2 && s.dice.IntN(3) == 0 {
+		s.moveAShard()
+		return
+	}
 	if s.KeepLocal > 0 && s.dice.IntN(3) == 0 {
 		s.harmStores()
 		return
@@ -223,7 +235,11 @@ func (s *fundsStory) judge() {
 		s.abandon(errors.New("the books are wrong"))
 	}
 	if s.Planted {
-		plantInBooks(b, s.expect)
+		spoilings := fundsSpoilings
+		if s.Limits {
+			spoilings = limitSpoilings
+		}
+		plantInBooks(b, spoilings, s.expect)
 		s.abandon(errors.New("errors were planted"))
 	}
 }

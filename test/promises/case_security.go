@@ -39,11 +39,12 @@ func tokenJSON(name, role string) string {
 func tokens(c *Case) {
 	stop := c.wallet()
 	secrets := map[string]string{}
-	for _, role := range []string{"bets", "trading", "read", "admin"} {
+	for _, role := range []string{"bets", "trading", "settling", "cashier", "compliance", "funds", "read", "admin"} {
 		secrets[role] = c.newToken("some-"+role, role)
 	}
 	secrets["operator"] = c.operator
 	c.roles(secrets)
+	c.rolesOfItems(secrets)
 
 	out := new(pb.SetMarketStatusResponse)
 	suspension := fmt.Sprintf(`{"market":%q,"requestId":"who","status":"MARKET_STATUS_SUSPENDED"}`, c.markets[1])
@@ -73,8 +74,10 @@ func tokens(c *Case) {
 	c.expect("actions-are-recorded", strings.Contains(c.do("actions"), "north-3"), "a node was added")
 	c.try("token revoke heir")
 	last := c.administrators("north-1")
-	c.do("token revoke " + last[0])
-	_, ok := c.try("token revoke " + last[1])
+	said, ok := c.try("token revoke " + last[0]) // It is the operator's, and every node's configuration still has its hash.
+	c.expect("revoke-waits-for-every-node", !ok && strings.Contains(said, "north-1") && strings.Contains(said, "hash"), "it exited 0=%v: %s", ok, said)
+	c.refusedEverywhere(c.operator, "after the operator's token was revoked")
+	_, ok = c.try("token revoke " + last[1])
 	c.expect("last-admin-stays", !ok && len(c.administrators("north-1")) == 1, "of %v, the first was revoked, and then the second", last)
 
 	secrets["first"] = c.admin
@@ -109,16 +112,31 @@ func (c *Case) roles(secrets map[string]string) {
 	market := c.markets[0]
 	key := fmt.Sprintf(`{"market":%q,"account":"bo","requestId":"r"}`, market)
 	for _, call := range []struct{ method, body, roles string }{
-		{"BetService/GetBet", key, "bets trading read"},
-		{"MarketService/ReadMarket", fmt.Sprintf(`{"market":%q}`, market), "bets trading read"},
-		{"ClusterService/GetStatus", "{}", "bets trading read operator"},
+		{"BetService/GetBet", key, "bets trading settling cashier compliance funds read"},
+		{"MarketService/ReadMarket", fmt.Sprintf(`{"market":%q}`, market), "bets trading settling cashier compliance funds read"},
+		{"ClusterService/GetStatus", "{}", "bets trading settling cashier compliance funds read operator"},
+		{"BetService/CancelBet", "{}", "bets"},
+		{"BetService/ReleaseBet", "{}", "settling funds"},
+		{"BetService/ResolveRelease", "{}", "settling funds"},
+		{"MarketService/PayOut", "{}", "settling funds"},
+		{"MarketService/ResolvePayout", "{}", "settling funds"},
+		{"MarketService/ReversePayout", "{}", "settling"},
+		{"MarketService/ResolveReversal", "{}", "settling"},
+		{"AccountService/Deposit", "{}", "cashier funds"},
+		{"AccountService/Withdraw", "{}", "cashier funds"},
+		{"AccountService/SetAccountStatus", "{}", "compliance funds"},
+		{"AccountService/SetAccountLimit", "{}", "compliance"},
+		{"AccountService/ResolveEntry", "{}", "cashier compliance funds"},
+		{"AccountService/ReadAccount", "{}", "bets settling cashier compliance funds read"},
+		{"AccountService/ResendDeposit", "{}", ""},
+		{"AccountService/ResendWithdrawal", "{}", ""},
 		{"BetService/PlaceBet", betJSON(market, "roles", 1), "bets"},
 		{"BetService/ResolveBet", key, "bets"},
 		{"MarketService/CreateMarkets", `{"markets":[{"id":"north.roles","selections":2}]}`, "trading"},
 		{"MarketService/SetMarketStatus", c.reopening(market, 99), "trading"},
 		{"MarketService/SetMarketStatuses", `{"changes":[` + c.reopening(market, 99) + `]}`, "trading"},
-		{"MarketService/ListMarkets", "{}", "trading read"},
-		{"MarketService/ListHalts", "{}", "trading read"},
+		{"MarketService/ListMarkets", "{}", "trading settling read"},
+		{"MarketService/ListHalts", "{}", "trading settling read"},
 		{"AccessService/ListTokens", "{}", "operator"},
 		{"AccessService/ListActions", "{}", "operator"},
 		{"AccessService/CreateToken", "{}", "operator"},
@@ -139,9 +157,45 @@ func (c *Case) roles(secrets map[string]string) {
 	}
 	for role, secret := range secrets {
 		_, err := c.cli(time.Minute, "export", "--token", secret)
-		c.expect("roles-hold", (err == nil) == (role == "read" || role == "admin"), "export with the role %s: %v", role, err)
+		c.expect("roles-hold", (err == nil) == (role == "read" || role == "settling" || role == "admin"), "export with the role %s: %v", role, err)
 		_, err = c.cli(time.Minute, "backup", "backup", "--token", secret)
 		c.expect("roles-hold", (err == nil) == (role == "admin"), "backup with the role %s: %v", role, err)
+	}
+}
+
+// rolesOfItems sends each kind of item on one stream of MoveFunds, where each needs the role of its own method.
+func (c *Case) rolesOfItems(secrets map[string]string) {
+	const account = "north.roles"
+	for role, secret := range secrets {
+		var items []*pb.Item
+		var allowed []bool
+		add := func(roles string, it *pb.Item) {
+			it.Account, it.RequestId, it.Tag = account, c.newID(), uint64(len(items))
+			items, allowed = append(items, it), append(allowed, role == "admin" || slices.Contains(strings.Fields(roles), role))
+		}
+		add("cashier funds", &pb.Item{EntryKind: deposit, Amount: new(int64(5))})
+		add("cashier funds", &pb.Item{EntryKind: withdrawal, Amount: new(int64(1))})
+		add("compliance funds", &pb.Item{EntryKind: statusChange, Status: accountOpen, AccountVersion: 99})
+		add("compliance", &pb.Item{EntryKind: limitChange, LimitKind: stakeLimit, LimitPeriod: byDay, Amount: new(int64(5))})
+		add("settling funds", &pb.Item{Kind: kindRelease, Market: c.markets[0], BetRequestId: "no-bet", Cause: pb.ReleaseCause_RELEASE_CAUSE_VOID})
+		add("settling funds", &pb.Item{Kind: kindPayout, Market: c.markets[0], Amount: new(int64(1))})
+		add("settling", &pb.Item{Kind: kindReversal, Market: c.markets[0], PayoutRequestId: "no-payout"})
+
+		cluster := &Cluster{Token: secret, Nodes: c.nodes}
+		conn := cluster.dial(cluster.index(anyOf([]string{"north-1", "south-1"})))
+		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+		s, err := cluster.stream(ctx, conn, "MarketService/MoveFunds")
+		must(err)
+		_, _ = s.SendMsg(&pb.PlaceBetsRequest{Items: items}), s.CloseSend() // A stream that is refused whole says so below.
+		let := make([]bool, len(items))
+		for in := new(pb.PlaceBetsResponse); s.RecvMsg(in) == nil; in = new(pb.PlaceBetsResponse) {
+			for _, a := range in.Answers {
+				let[a.Tag] = a.Error.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+			}
+		}
+		cancel()
+		conn.Close()
+		c.expect("items-need-their-roles", slices.Equal(let, allowed), "the role %s may send %v of %v", role, let, items)
 	}
 }
 

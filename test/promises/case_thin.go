@@ -43,7 +43,9 @@ func thinIndex(c *Case) {
 
 	remounts := []func(){c.unmountStore("north"), c.unmountStore("south")}
 	c.faults("kill north", "kill south", "start north", "start south") // so that no cache answers
-	c.expect("restart-needs-no-store", c.serves(mendLimit), "some shard takes no bets")
+	c.expect("restart-needs-no-store", within(mendLimit, func() bool { // Status fails meanwhile, for the volumes that it cannot see.
+		return c.owned(0) && !slices.ContainsFunc(c.markets, func(market string) bool { return !f.attempt(f.back(market, "plain", 1), place).accepted() })
+	}), "some shard takes no bets")
 	var doubts atomic.Int64
 	inParallel(128, old, func(a Ask) {
 		doubts.Add(int64(count(undecided(f.attempt(a, anyOf([]Kind{place, resolve, lookup})).Code))))

@@ -120,10 +120,12 @@ func (c *checker) market(m uint32) {
 				c.add("exactly-once", "%s has change %d twice", name, e.Key)
 			}
 			changed[e.Key] = true
-			if asked := c.Changes[e.Key]; e.Status != asked.Asked || e.Named != asked.Named || e.Blanket {
+			asked := c.Changes[e.Key]
+			leftAnother := asked.Asked == open && e.Outcome == accepted && e.Status == halted // change holds that to the truth.
+			if e.Status != asked.Asked && !leftAnother || e.Named != asked.Named || e.Blanket {
 				c.add("nothing-invented", "%s: %+v", name, e)
 			}
-			c.change(name, e, &head)
+			c.change(name, e, asked.Asked, &head, &halts.stops)
 			halts.resumed = halts.resumed && e.Outcome != accepted
 		case e.Class == betting && int(e.Key) < len(c.Bets) && c.Bets[e.Key].Market == m && c.Bets[e.Key].Sent != never:
 			bettor := c.bettor(e.Key)
@@ -153,16 +155,25 @@ func (c *checker) market(m uint32) {
 }
 
 // change checks a change of status, and applies it.
-func (c *checker) change(name string, e Entry, market *Head) {
+func (c *checker) change(name string, e Entry, asked uint8, market *Head, stops *suspensions) {
+	stale := e.Named != 0 && e.Named != market.Version
+	if asked == open {
+		stale = !stops.reopens(uint64(e.Named), uint64(market.Version))
+	}
 	against := map[pb.Reason]bool{
 		pb.Reason_REASON_UNKNOWN_MARKET:  market.Status == 0,
 		pb.Reason_REASON_MARKET_CLOSED:   market.Status == closed,
-		pb.Reason_REASON_VERSION_CHANGED: e.Named != 0 && e.Named != market.Version,
+		pb.Reason_REASON_VERSION_CHANGED: stale,
 	}
 	before, right := *market, against[pb.Reason(e.Reason)]
 	if e.Outcome == accepted {
-		market.Status, market.Version = e.Status, market.Version+1
-		right = !slices.Contains(slices.Collect(maps.Values(against)), true) && e.Version == market.Version
+		switch market.Status, market.Version = asked, market.Version+1; asked {
+		case halted:
+			stops.begin(uint64(market.Version))
+		case open:
+			market.Status = stops.end(uint64(e.Named))
+		}
+		right = !slices.Contains(slices.Collect(maps.Values(against)), true) && e.Version == market.Version && e.Status == market.Status
 	}
 	if !right {
 		c.add("right-decision", "%s, being %+v: %+v", name, before, e)

@@ -64,6 +64,7 @@ func (c *booksChecker) judgeClients() {
 	for _, r := range c.Reads {
 		c.judgeRead(r)
 	}
+	c.judgePlainBets()
 	for key, r := range c.records {
 		c.judgeRecord(key, r)
 	}
@@ -86,7 +87,8 @@ func (c *booksChecker) holds(t *Try) bool {
 func (c *booksChecker) fits(a Ask) bool {
 	if entries := c.entries[a.key()]; a.Kind == kindEntry && len(entries) > 0 {
 		e := entries[0]
-		return uint8(e.Outcome) == aborted || e.Kind == a.EntryKind && e.Amount == a.Amount && statusAsked(e) == a.AccountStatus && e.AccountVersion == a.AccountVersion
+		return uint8(e.Outcome) == aborted || e.Kind == a.EntryKind && e.Amount == a.Amount && statusAsked(e) == a.AccountStatus && e.AccountVersion == a.AccountVersion &&
+			proto.Equal(e.Until, a.Until) && sameLimit(e.Limit, a.Limit)
 	}
 	r := c.records[a.key()]
 	if r.GetRebuilt() && a.Kind == kindRelease && a.Amount == 0 { // All that was left is what its credit says, which halves-match holds it to.
@@ -138,6 +140,7 @@ func (c *booksChecker) judgeRecord(key Key, r *pb.Record) {
 	s := c.spanOf(key, r)
 	if r.Kind == kindBet {
 		c.judgeInTime(key, r, debit, liability(r.Bet))
+		c.judgeDeadline(s, r)
 		return
 	}
 	c.judgeHalts(s, r)
@@ -222,10 +225,11 @@ func (c *booksChecker) judgeRead(r AccountRead) {
 		}
 		c.expect("no-overdraft", r.Out.Balance >= 0 && r.Out.Held >= 0, "%s was read as {%v}", r.Account, r.Out)
 		c.expect("read-is-a-prefix", r.Out.Balance-r.Out.Debt == s.money && r.Out.Status == s.status, "%s stood at %+v, and was read as {%v}", r.Account, s, r.Out)
+		c.judgeLimitsRead(r, statement[position-1])
 	}
 	for _, e := range statement[position:] {
 		// A refund may follow its bet's answer, and so may a debit that a late attempt made. An account that is not open need not be found.
-		owed := e.Kind == credit || e.Kind == deposit || e.Market == "" && r.Out != nil
+		owed := e.Kind == credit || e.Kind == reversal || e.Kind == deposit || e.Market == "" && r.Out != nil
 		if r.Owner && owed && !e.Rebuilt {
 			c.expect("owner-read-is-fresh", c.spanOf(entryKey(e), e).answered >= r.Sent, "{%v} lacks {%v}", r.Out, e)
 		}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 	credit       = pb.EntryKind_ENTRY_KIND_CREDIT
 	reversal     = pb.EntryKind_ENTRY_KIND_REVERSAL
 	statusChange = pb.EntryKind_ENTRY_KIND_STATUS_CHANGE
+	limitChange  = pb.EntryKind_ENTRY_KIND_LIMIT_CHANGE
 
 	accountOpen = pb.AccountStatus_ACCOUNT_STATUS_OPEN
 	excluded    = pb.AccountStatus_ACCOUNT_STATUS_EXCLUDED
@@ -37,6 +39,8 @@ type Ask struct {
 	EntryKind      pb.EntryKind
 	AccountStatus  pb.AccountStatus
 	AccountVersion uint64
+	Until          *timestamppb.Timestamp
+	Limit          *pb.LimitChange
 }
 
 func (a Ask) key() Key { return fullKey(a.Record) }
@@ -101,12 +105,15 @@ func (f *fundsClient) settle(ask Ask, how Kind) *Try {
 	return new(Try)
 }
 
-func (f *fundsClient) attempt(ask Ask, how Kind) *Try {
+func (f *fundsClient) attempt(ask Ask, how Kind) *Try { return f.attemptBy(ask, how, rand.IntN(100)) }
+
+// attemptBy takes a number under 100, which chooses JSON, a gRPC call or, from 30 on, a stream.
+func (f *fundsClient) attemptBy(ask Ask, how Kind, x int) *Try {
 	f.mending.RLock()
 	defer f.mending.RUnlock()
 	node := f.cluster.anyAnswering(2 + count(chance(5)))
 	t := &Try{Ask: ask, How: how, Node: f.cluster.Nodes[node].Name, Sent: f.now()}
-	if x := rand.IntN(100); x < 30 || how == lookup || ask.Kind == kindChange {
+	if x < 30 || how == lookup || ask.Kind == kindChange {
 		f.callOnce(t, node, x < 10)
 	} else {
 		answer, code := f.onStream(node, ask.item(how))
@@ -137,7 +144,10 @@ func (f *fundsClient) callOnce(t *Try, node int, asJSON bool) {
 func (a Ask) item(how Kind) *pb.Item {
 	it := itemOf(a.Record, how)
 	if !it.Resolve {
-		it.EntryKind, it.Status, it.AccountVersion = a.EntryKind, a.AccountStatus, a.AccountVersion
+		it.EntryKind, it.Status, it.AccountVersion, it.Until = a.EntryKind, a.AccountStatus, a.AccountVersion, a.Until
+		if a.Limit != nil {
+			it.LimitKind, it.LimitPeriod, it.Amount = a.Limit.Kind, a.Limit.Period, a.Limit.Amount
+		}
 	}
 	return it
 }
@@ -154,8 +164,10 @@ func (a Ask) call(how Kind) (method string, in proto.Message) {
 		return "AccountService/Deposit", &pb.DepositRequest{Account: account, RequestId: id, Amount: a.Amount}
 	case a.EntryKind == withdrawal:
 		return "AccountService/Withdraw", &pb.WithdrawRequest{Account: account, RequestId: id, Amount: a.Amount}
+	case a.EntryKind == limitChange:
+		return "AccountService/SetAccountLimit", &pb.SetAccountLimitRequest{Account: account, RequestId: id, Kind: a.Limit.Kind, Period: a.Limit.Period, Amount: a.Limit.Amount}
 	default:
-		return "AccountService/SetAccountStatus", &pb.SetAccountStatusRequest{Account: account, RequestId: id, Status: a.AccountStatus, AccountVersion: a.AccountVersion}
+		return "AccountService/SetAccountStatus", &pb.SetAccountStatusRequest{Account: account, RequestId: id, Status: a.AccountStatus, AccountVersion: a.AccountVersion, Until: a.Until}
 	}
 }
 
@@ -190,6 +202,12 @@ func (a Ask) withOtherMoney() Ask {
 	switch {
 	case a.Kind == kindBet && chance(70):
 		a.Bet.Stake = anyOf([]int64{a.Bet.Stake/2 + 1, a.Bet.Stake + 100, 100_000})
+	case a.Kind == kindReversal:
+		a.PayoutRequestId += "x"
+	case a.EntryKind == limitChange:
+		a.Limit = &pb.LimitChange{Kind: a.Limit.Kind, Period: a.Limit.Period, Amount: new(a.Limit.GetAmount() + 1)}
+	case a.Until != nil:
+		a.Until = timestamppb.New(a.Until.AsTime().Add(time.Millisecond))
 	case a.EntryKind == statusChange:
 		a.AccountVersion++
 	case a.Kind == kindEntry && chance(30):

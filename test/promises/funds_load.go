@@ -19,6 +19,8 @@ const (
 type fundsLoad struct {
 	*fundsClient
 	brief [4]atomic.Pointer[string] // markets that are soon closed or voided, and replaced
+
+	clocksAhead atomic.Int64 // see ahead
 }
 
 func sharedAccount() string {
@@ -252,7 +254,8 @@ func (f *fundsLoad) start() (stop func()) {
 		f.open(slot)
 	}
 	crowd := max(4, f.Rate/50)
-	stops := []func(){
+	stops := f.startLimits(crowd)
+	stops = append(stops,
 		repeatedly(crowd, time.Millisecond, func() { f.rivals(sharedAccount()) }),
 		repeatedly(crowd, time.Millisecond, f.loner),
 		repeatedly(crowd/4, time.Millisecond, f.newcomer),
@@ -262,6 +265,6 @@ func (f *fundsLoad) start() (stop func()) {
 		repeatedly(3, 20*time.Millisecond, f.drainer),
 		repeatedly(2, 20*time.Millisecond, func() { f.readAccount(sharedAccount(), pb.Consistency(1+rand.IntN(2))) }),
 		repeatedly(1, 700*time.Millisecond, f.match),
-	}
+	)
 	return func() { together(stops...) }
 }

@@ -14,6 +14,10 @@ type Books struct {
 	Reads []AccountRead
 	Halts [][2]Tick // spans throughout which a halt was in force
 
+	Start      time.Time // of the ticks
+	Timed      bool      // the nodes' times are held against the clients' clock. CI's plans do without
+	FundedOnly bool      // as in Setup
+
 	// Of one that began with a salvage or a restore:
 	Began   time.Time
 	Earlier []*Try // those of every generation before it
@@ -35,6 +39,7 @@ type booksChecker struct {
 	spans    map[Key]span
 	asked    map[Key][]*Try // in any generation
 	standing map[*pb.Entry]standing
+	counts   map[*pb.Entry]counts // after each entry of an account with limits
 }
 
 // standing is what an account had after an entry.
@@ -45,7 +50,7 @@ type standing struct {
 }
 
 func checkBooks(b *Books, expect expecter) {
-	c := &booksChecker{b, expect, map[Key]*pb.Record{}, map[Key][]*pb.Entry{}, map[Key]span{}, map[Key][]*Try{}, map[*pb.Entry]standing{}}
+	c := &booksChecker{b, expect, map[Key]*pb.Record{}, map[Key][]*pb.Entry{}, map[Key]span{}, map[Key][]*Try{}, map[*pb.Entry]standing{}, map[*pb.Entry]counts{}}
 	var paidIn, inAccounts, inEscrows int64
 	for _, a := range b.Accounts {
 		paidIn += c.replayAccount(a)
@@ -58,6 +63,9 @@ func checkBooks(b *Books, expect expecter) {
 	expect("money-is-conserved", paidIn == inAccounts+inEscrows, "deposits less withdrawals are %d, balances less debts %d, and funded escrows %d", paidIn, inAccounts, inEscrows)
 	c.matchHalves()
 	c.judgeClients()
+	for _, a := range b.Accounts {
+		c.judgeTimes(a.Entries)
+	}
 }
 
 // gain is what an entry adds to its account's money.
@@ -84,6 +92,7 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 	s := standing{status: accountOpen}
 	var before, lastChange *pb.Entry
 	var inForce []*pb.Entry
+	var limits counts
 	for i, e := range a.Entries {
 		c.expect("no-gaps", e.Position == uint64(i+1), "{%v} follows {%v}", e, before)
 		c.expect("epochs-rise", e.Epoch >= before.GetEpoch(), "{%v} follows {%v}", e, before)
@@ -91,8 +100,9 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 		if spends := e.Kind == debit || e.Kind == withdrawal; spends && !e.Rebuilt {
 			c.judgeSpending(e, s)
 		}
-		if e.Kind == deposit {
-			c.judgeDeposit(e, s, inForce)
+		var over bool
+		if limits, over = c.replayLimits(limits, e, s); e.Kind == deposit {
+			c.judgeDeposit(e, s, inForce, over)
 		}
 		s.money += gain(e)
 		switch {
@@ -105,7 +115,7 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 		case e.Kind == debit && c.isRefunded(e), e.Kind == refund && !e.Rebuilt:
 			s.refunded -= gain(e)
 		}
-		c.expect("no-overdraft", e.Balance >= 0 && (e.Debt == 0 || !c.Began.IsZero()), "{%v}", e)
+		c.expect("no-overdraft", e.Balance >= 0 && (e.Debt <= before.GetDebt() || e.RecordKind == kindReversal || !c.Began.IsZero()), "{%v}", e)
 		c.expect("statements-add-up", e.Balance == max(s.money, 0) && e.Debt == max(-s.money, 0), "the sum is %d at {%v}", s.money, e)
 		c.standing[e], before = s, e
 	}
@@ -121,10 +131,10 @@ func (c *booksChecker) isRefunded(e *pb.Entry) bool {
 	return next < len(all) && all[next].Kind == refund && !all[next].Rebuilt
 }
 
-// judgeDeposit takes the exclusions and freezes in force. Only an exclusion stops a deposit, unless that is resent after a loss, or only pays a debt.
-func (c *booksChecker) judgeDeposit(e *pb.Entry, before standing, inForce []*pb.Entry) {
+// judgeDeposit takes the exclusions and freezes in force. Only an exclusion or a limit stops a deposit, unless that is resent after a loss, or only pays a debt.
+func (c *booksChecker) judgeDeposit(e *pb.Entry, before standing, inForce []*pb.Entry, overALimit bool) {
 	if isExcluded := slices.ContainsFunc(inForce, func(stop *pb.Entry) bool { return stop.Status == excluded }); !isExcluded || e.Resent || before.money+e.Amount <= 0 {
-		c.expect("deposits-go-on", uint8(e.Outcome) == accepted, "{%v}", e)
+		c.expect("deposits-go-on", uint8(e.Outcome) == accepted || overALimit && e.Reason == overLimit, "{%v}", e)
 	} else {
 		c.expect("exclusion-holds", e.Reason == pb.Reason_REASON_ACCOUNT_FROZEN, "the account was excluded before {%v}", e)
 	}
@@ -183,9 +193,18 @@ func statusAsked(e *pb.Entry) pb.AccountStatus {
 	return e.Status
 }
 
+// intoEscrow is what an accepted record adds to its market's money.
+func intoEscrow(r *pb.Record) int64 {
+	if r.Kind == kindReversal {
+		return r.Amount
+	}
+	return r.Liability - r.Amount
+}
+
 func (c *booksChecker) replayMarket(m *pb.ReadMarketResponse) {
 	escrows := map[bool]int64{} // by whether the accounts are funded
 	left := map[Key]int64{}
+	c.replayReversals(m.Records)
 	for i, r := range m.Records {
 		c.expect("no-gaps", r.Position == uint64(i+1), "record %d is {%v}", i+1, r)
 		c.expect("exactly-once", r.Account == "" || c.records[fullKey(r)] == nil, "{%v} repeats {%v}", r, c.records[fullKey(r)])
@@ -194,9 +213,9 @@ func (c *booksChecker) replayMarket(m *pb.ReadMarketResponse) {
 			c.expect("escrows-are-apart", !short || r.Amount > escrows[isFunded(r.Account)], "its escrow was %d before {%v}", escrows[isFunded(r.Account)], r)
 			continue
 		}
-		escrows[isFunded(r.Account)] += r.Liability - r.Amount
+		escrows[isFunded(r.Account)] += intoEscrow(r)
 		// Only a release or a payout that is rebuilt may take a funded escrow into debt, or further into it.
-		covered := escrows[isFunded(r.Account)] >= 0 || isFunded(r.Account) && (r.Rebuilt || r.Amount == 0)
+		covered := escrows[isFunded(r.Account)] >= 0 || isFunded(r.Account) && (r.Rebuilt || intoEscrow(r) >= 0)
 		c.expect("escrow-is-never-negative", covered || escrows[true]+escrows[false] >= 0, "it is %d after {%v}", escrows[true]+escrows[false], r)
 		c.expect("escrows-are-apart", covered, "%d is funded and %d plain after {%v}", escrows[true], escrows[false], r)
 		switch r.Kind {
@@ -227,7 +246,7 @@ func (c *booksChecker) matchHalves() {
 		var last *pb.Entry
 		for _, e := range entries {
 			if uint8(e.Outcome) == accepted {
-				undoes := e.Kind == refund || e.Kind == reversal
+				undoes := e.Kind == refund || e.Kind == reversal && key.Kind != kindReversal
 				c.expect("money-moves-once", undoes && net+gain(e) == 0 || !undoes && net == 0, "%v", entries)
 				net, last = net+gain(e), e
 			}
@@ -237,7 +256,7 @@ func (c *booksChecker) matchHalves() {
 			c.expect("halves-match", net == 0, "the statement has %v, and the market {%v}", entries, r)
 			continue
 		}
-		sameTerms := proto.Equal(last.GetBet(), r.Bet) && last.GetRef() == r.Ref && last.GetBetRequestId() == r.BetRequestId
-		c.expect("halves-match", net == r.Amount-r.Liability && sameTerms, "the statement has %v, and the market {%v}", entries, r)
+		sameTerms := proto.Equal(last.GetBet(), r.Bet) && last.GetRef() == r.Ref && last.GetBetRequestId() == r.BetRequestId && last.GetPayoutRequestId() == r.PayoutRequestId
+		c.expect("halves-match", net == -intoEscrow(r) && sameTerms, "the statement has %v, and the market {%v}", entries, r)
 	}
 }

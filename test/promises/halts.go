@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -87,6 +88,38 @@ type halting struct {
 	ahead   []Crossing
 	inForce int
 	resumed bool // a halt has ended since the market's last change
+	stops   suspensions
+}
+
+// suspensions are a market's own, as docs/api.md and docs/trading.md describe them for one token.
+type suspensions struct {
+	inForce  []uint64 // the version of each, oldest first. A merged one has none
+	haltedAt uint64   // the version that the last halt, or its end, gave the market
+}
+
+func (s *suspensions) begin(version uint64) {
+	if s.inForce = append(s.inForce, version); len(s.inForce) > 8 {
+		s.inForce = slices.Replace(s.inForce, 0, 2, 0)
+	}
+}
+
+// reopens says whether a reopen that names a version is accepted, at the market's own.
+func (s *suspensions) reopens(named, version uint64) bool {
+	lastFromBeforeAHalt := len(s.inForce) == 1 && named < s.haltedAt
+	return named == version || slices.Contains(s.inForce, named) && !lastFromBeforeAHalt
+}
+
+// end takes in a reopen that was accepted, and returns the status that it leaves.
+func (s *suspensions) end(named uint64) (status uint8) {
+	if i := slices.Index(s.inForce, named); i >= 0 {
+		s.inForce = slices.Delete(s.inForce, i, i+1)
+	} else {
+		s.inForce = s.inForce[:max(len(s.inForce)-1, 0)]
+	}
+	if len(s.inForce) > 0 {
+		return halted
+	}
+	return open
 }
 
 // shown returns a market as bets and reads must meet it.
@@ -106,6 +139,7 @@ func (h *halting) pass(market *Head) (looks []Head) {
 		}
 		if market.Status == open || market.Status == halted {
 			market.Version++
+			h.stops.haltedAt = uint64(market.Version)
 		}
 	}
 	return looks

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -39,7 +40,7 @@ type process struct {
 func newHosts(r *Rig, s Setup) (*Hosts, error) {
 	h := &Hosts{rig: r, realDisks: s.RealDisks, port: freePort(), peerPort: freePort(), addresses: map[string]string{}, running: map[string]*process{}}
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(200), rand.IntN(250))
-	args := strings.Fields(fmt.Sprintf("init --plain-accounts always --dir %s --copies %d --seats %d --shards %d --port %d --peer-port %d",
+	args := strings.Fields(fmt.Sprintf("init --dir %s --copies %d --seats %d --shards %d --port %d --peer-port %d",
 		r.dir, s.copies(), s.witnesses(), s.PerHome, h.port, h.peerPort))
 	if s.Never {
 		args = append(args, "--stand-in-after", "never")
@@ -59,7 +60,7 @@ func newHosts(r *Rig, s Setup) (*Hosts, error) {
 			}
 		}
 	}
-	if out, err := r.cli(time.Minute, append(args, r.storageFlags(s)...)...); err != nil {
+	if out, err := r.cli(time.Minute, slices.Concat(args, s.accountFlags(), r.storageFlags(s))...); err != nil {
 		return nil, errors.New(out)
 	}
 	for _, node := range r.nodes {

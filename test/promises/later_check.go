@@ -73,6 +73,9 @@ func repeats(r, ask *pb.Record) bool {
 	if tookTheRest := r.Kind == kindRelease && uint8(r.Outcome) == accepted && r.Remaining == 0; tookTheRest && ask.Amount == 0 {
 		terms.Amount = 0
 	}
+	if r.Kind == kindReversal { // Its amount is its payout's.
+		terms.Amount = 0
+	}
 	if r.Amendment != nil {
 		terms.Status = 0
 	}

@@ -20,12 +20,13 @@ import (
 )
 
 const (
-	kindBet     = pb.RecordKind_RECORD_KIND_BET
-	kindChange  = pb.RecordKind_RECORD_KIND_CHANGE
-	kindCancel  = pb.RecordKind_RECORD_KIND_CANCEL
-	kindRelease = pb.RecordKind_RECORD_KIND_RELEASE
-	kindPayout  = pb.RecordKind_RECORD_KIND_PAYOUT
-	kindEntry   = pb.RecordKind_RECORD_KIND_ENTRY
+	kindBet      = pb.RecordKind_RECORD_KIND_BET
+	kindChange   = pb.RecordKind_RECORD_KIND_CHANGE
+	kindCancel   = pb.RecordKind_RECORD_KIND_CANCEL
+	kindRelease  = pb.RecordKind_RECORD_KIND_RELEASE
+	kindPayout   = pb.RecordKind_RECORD_KIND_PAYOUT
+	kindReversal = pb.RecordKind_RECORD_KIND_REVERSAL
+	kindEntry    = pb.RecordKind_RECORD_KIND_ENTRY
 )
 
 // needsAllKinds says whether a reader could take the record for a bet.
@@ -178,6 +179,7 @@ func itemOf(ask *pb.Record, how Kind) *pb.Item {
 	}
 	it.Bet, it.Ref, it.MarketVersion, it.NotAfter = ask.Bet, ask.Ref, ask.MarketVersion, ask.NotAfter
 	it.BetRequestId, it.Cause, it.WholeMarket = ask.BetRequestId, ask.Cause, ask.WholeMarket
+	it.PayoutRequestId = ask.PayoutRequestId
 	if ask.Amount != 0 {
 		it.Amount = &ask.Amount
 	}
@@ -206,6 +208,8 @@ func callOf(ask *pb.Record, how Kind) (method string, in proto.Message) {
 			BetRequestId: it.BetRequestId, Cause: it.Cause, Amount: it.Amount, WholeMarket: it.WholeMarket}
 	case ask.Kind == kindPayout:
 		return "MarketService/PayOut", &pb.PayOutRequest{Market: market, Account: account, RequestId: id, Amount: ask.Amount}
+	case ask.Kind == kindReversal:
+		return "MarketService/ReversePayout", &pb.ReversePayoutRequest{Market: market, Account: account, RequestId: id, PayoutRequestId: it.PayoutRequestId}
 	case a != nil:
 		return "MarketService/AmendMarket", &pb.AmendMarketRequest{Market: market, RequestId: id, MarketVersion: ask.MarketVersion,
 			Selections: a.Selections, RemovedSelections: a.RemovedSelections, MinStake: a.MinStake, MaxStake: a.MaxStake, MaxLiability: a.MaxLiability}
@@ -215,5 +219,5 @@ func callOf(ask *pb.Record, how Kind) (method string, in proto.Message) {
 
 var resolvers = map[pb.RecordKind]string{
 	kindBet: "BetService/ResolveBet", kindCancel: "BetService/ResolveCancel", kindRelease: "BetService/ResolveRelease",
-	kindPayout: "MarketService/ResolvePayout", kindChange: "MarketService/ResolveAmendment",
+	kindPayout: "MarketService/ResolvePayout", kindReversal: "MarketService/ResolveReversal", kindChange: "MarketService/ResolveAmendment",
 }

@@ -20,6 +20,7 @@ type replayed struct {
 	shard     string
 	status    uint8
 	version   uint64
+	stops     suspensions
 	voided    bool
 	held      map[string]int64 // by account
 	left      map[Key]int64    // of each accepted bet
@@ -39,6 +40,7 @@ func (c *livesChecker) replay() {
 				for _, m := range c.markets {
 					if m.shard == ahead[0].Shard && (m.status == open || m.status == halted) {
 						m.version++
+						m.stops.haltedAt = m.version
 					}
 				}
 			}
@@ -118,7 +120,11 @@ func (m *replayed) against(r *pb.Record, halt bool) (reasons []pb.Reason) {
 	left, known := m.left[betKey(r)]
 	because(pb.Reason_REASON_UNKNOWN_MARKET, m.status == 0 && r.Rules == nil)
 	because(pb.Reason_REASON_MARKET_CLOSED, m.status == closed && r.Kind != kindRelease && r.Kind != kindPayout)
-	because(pb.Reason_REASON_VERSION_CHANGED, r.MarketVersion != 0 && r.MarketVersion != m.version)
+	if isReopen(r) {
+		because(pb.Reason_REASON_VERSION_CHANGED, !m.stops.reopens(r.MarketVersion, m.version))
+	} else {
+		because(pb.Reason_REASON_VERSION_CHANGED, r.MarketVersion != 0 && r.MarketVersion != m.version)
+	}
 	switch rules := cmp.Or(m.Rules, new(pb.Rules)); {
 	case r.Kind == kindBet:
 		because(pb.Reason_REASON_MARKET_SUSPENDED, m.status == halted || halt)
@@ -148,6 +154,11 @@ func (m *replayed) against(r *pb.Record, halt bool) (reasons []pb.Reason) {
 	return reasons
 }
 
+// isReopen is for a load that suspends a market only by creating it so. No reopen therefore leaves another suspension.
+func isReopen(r *pb.Record) bool {
+	return r.Kind == kindChange && r.Rules == nil && r.Amendment == nil && uint8(r.Status) == open
+}
+
 func amended(old *pb.Rules, a *pb.Amendment) *pb.Rules {
 	return &pb.Rules{
 		Selections:        cmp.Or(a.Selections, old.Selections),
@@ -175,8 +186,13 @@ func (m *replayed) apply(r *pb.Record) {
 		m.PaidOut += r.Amount
 	case r.Rules != nil:
 		m.Rules, m.status, m.version = proto.CloneOf(r.Rules), uint8(r.Status), 1
+		if m.status == halted {
+			m.stops.begin(1)
+		}
 	case r.Amendment != nil:
 		m.Rules, m.version = amended(cmp.Or(m.Rules, new(pb.Rules)), r.Amendment), m.version+1
+	case isReopen(r):
+		m.status, m.version = m.stops.end(r.MarketVersion), m.version+1
 	case r.Kind == kindChange:
 		m.status, m.version = uint8(r.Status), m.version+1
 	}

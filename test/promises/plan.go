@@ -31,6 +31,9 @@ type Setup struct {
 	History              int  // the records that the busiest market of later-lives has before the first fault
 	Receipts             int  // the customers whose lost requests the operator sends again, after each salvage or restore of funds
 	RTT, WitnessRTT      int  // dev's round trips, if not the defaults
+	Limits               bool // the load of funded accounts also has limits, exclusions with an end, and reversals
+	FundedOnly           bool // the first deposit ends plain bets, as it does by default
+	Burst                int  // so many more funded bets come all at once, in each episode
 	TLS                  bool
 	Planted              bool   // the case spoils what it does or sees, and so must fail
 	Upgrade              bool   // the cluster begins on the previous release
@@ -81,6 +84,9 @@ func (p *Plan) String() string {
 	if p.Receipts > 0 {
 		text += fmt.Sprint(" receipts=", p.Receipts)
 	}
+	if p.Burst > 0 {
+		text += fmt.Sprint(" burst=", p.Burst)
+	}
 	if p.RTT+p.WitnessRTT > 0 {
 		text += fmt.Sprint(" rtt=", p.RTT, " witness-rtt=", p.WitnessRTT)
 	}
@@ -94,8 +100,19 @@ func (p *Plan) String() string {
 }
 
 func (s *Setup) switches() map[string]*bool {
-	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early, "archive": &s.Archive, "patient": &s.Patient,
+	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early, "archive": &s.Archive, "patient": &s.Patient, "limits": &s.Limits, "funded-only": &s.FundedOnly,
 		"init": &s.Init, "small-disks": &s.SmallDisks, "real-disks": &s.RealDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade, "planted": &s.Planted}
+}
+
+// accountFlags are those that init and dev share.
+func (s Setup) accountFlags() (flags []string) {
+	if !s.FundedOnly && !s.Upgrade { // The previous release lacks the flag, and an upgrade's load makes no deposit.
+		flags = append(flags, "--plain-accounts", "always")
+	}
+	if s.Limits {
+		flags = append(flags, "--cooling-off", coolingOff.String())
+	}
+	return flags
 }
 
 func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }
@@ -103,7 +120,7 @@ func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }
 func parsePlan(name, text string) (*Plan, error) {
 	p := &Plan{Name: name, Setup: Setup{Layout: "2+2+1", Nodes: 2, PerHome: 4, Rate: 6000, Seconds: 30}}
 	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed, "keep-local": &p.KeepLocal,
-		"budget": &p.Budget, "history": &p.History, "receipts": &p.Receipts, "volume-bytes": &p.VolumeBytes, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
+		"budget": &p.Budget, "burst": &p.Burst, "history": &p.History, "receipts": &p.Receipts, "volume-bytes": &p.VolumeBytes, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
 	switches := p.switches()
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")

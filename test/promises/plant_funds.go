@@ -46,6 +46,28 @@ var fundsSpoilings = map[string]func(*Books){
 	},
 }
 
+// limitSpoilings are the same for books that have limits and reversals, in a cluster that takes only funded bets.
+var limitSpoilings = map[string]func(*Books){
+	"no-limit-is-passed": editEntries(entryWas(debit, overLimit), func(e *pb.Entry) { e.Outcome, e.Reason = pb.Outcome(accepted), 0 }),
+	"limit-rejects-truly": editEntries(entryWas(limitChange, 0), func(e *pb.Entry) {
+		if e.Limit.Amount != nil {
+			*e.Limit.Amount += coin
+		}
+	}),
+	"rises-wait-and-cuts-do-not": editEntries(entryWas(limitChange, 0), func(e *pb.Entry) { e.Limit.AppliesAt = nil }),
+	"limits-are-read-truly":      editEntries(entryWas(credit, 0), func(e *pb.Entry) { e.Amount++ }),
+	"entries-are-dated-truly":    editEntries(entryWas(limitChange, 0), func(e *pb.Entry) { e.DecidedAt.Seconds -= 2 }),
+	"exclusion-lasts-its-term":   editEntries(func(e *pb.Entry) bool { return e.Until != nil }, func(e *pb.Entry) { e.Until.Seconds++ }),
+	"exclusion-can-be-ended":     editEntries(func(e *pb.Entry) bool { return e.Until != nil }, func(e *pb.Entry) { e.Until.Seconds-- }),
+	"reversed-at-most-once":      redecide(kindReversal, pb.Reason_REASON_ALREADY_REVERSED, 0),
+	"reversal-rejects-truly":     redecide(kindReversal, 0, pb.Reason_REASON_UNKNOWN_PAYOUT),
+	"halves-match":               editEntries(entryWas(reversal, 0), func(e *pb.Entry) { e.Amount-- }),
+	"no-overdraft":               editEntries(entryWas(deposit, 0), func(e *pb.Entry) { e.Debt++ }),
+	"deposits-go-on":             editEntries(entryWas(deposit, 0), func(e *pb.Entry) { e.Outcome, e.Reason = pb.Outcome(rejected), overLimit }),
+	"deadlines-hold":             redecide(kindBet, pb.Reason_REASON_TOO_LATE, 0),
+	"a-deposit-ends-plain-bets":  redecide(kindBet, pb.Reason_REASON_FUNDED_ONLY, 0),
+}
+
 // entryWas matches entries by their reason, or with none those that were accepted.
 func entryWas(kind pb.EntryKind, reason pb.Reason) func(*pb.Entry) bool {
 	return func(e *pb.Entry) bool { return e.Kind == kind && e.Reason == reason }
@@ -84,8 +106,8 @@ func redecide(kind pb.RecordKind, from, to pb.Reason) func(*Books) {
 }
 
 // plantInBooks reports a rule as breached only if it caught the error that was planted for it.
-func plantInBooks(b *Books, expect expecter) {
-	for planted, spoil := range fundsSpoilings {
+func plantInBooks(b *Books, spoilings map[string]func(*Books), expect expecter) {
+	for planted, spoil := range spoilings {
 		spoilt := *b
 		spoilt.Reads, spoilt.Accounts, spoilt.Markets = slices.Clone(b.Reads), maps.Clone(b.Accounts), maps.Clone(b.Markets)
 		for id, a := range b.Accounts {

@@ -45,6 +45,8 @@ func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status i
 		"planted-founding": {"no-ledger-before-found", "found-only-once", "operator-token-cannot-bet"},
 		"planted-lives":    slices.Sorted(maps.Keys(laterSpoilings)),
 		"planted-funds":    slices.Sorted(maps.Keys(fundsSpoilings)),
+		"planted-limits":   slices.Sorted(maps.Keys(limitSpoilings)),
+		"planted-line":     slices.Sorted(maps.Keys(lineSpoilings)),
 		"planted-claims":   {"recover-claims-only-what-it-has"},
 		"planted-floor":    {"floor-needs-no-operator"},
 		"planted-cut":      {"revoke-waits-for-every-node", "cut-off-node-goes-quiet"},
@@ -118,6 +120,9 @@ func trialSpoilings() []spoiling {
 		{"a market that exists is called unknown", "right-decision", keepOut(pb.Reason_REASON_UNKNOWN_MARKET)},
 		{"a stale reopen takes effect", "right-decision", func(h *History) {
 			edit(h, func(e Entry) bool { return e.Class == change && e.Status == open && e.Outcome == accepted }, func(e *Entry) { e.Named++ })
+		}},
+		{"a reopen leaves its market suspended", "right-decision", func(h *History) {
+			edit(h, func(e Entry) bool { return e.Class == change && e.Status == open && e.Outcome == accepted }, func(e *Entry) { e.Status = halted })
 		}},
 		{"decidedAt goes back", "decided-at-rises", func(h *History) {
 			edit(h, func(e Entry) bool { return e.Position == 100 }, func(e *Entry) { e.DecidedAt -= 1e6 })

@@ -98,7 +98,7 @@ func startRig(program, work string, s Setup) (*Rig, error) {
 		}
 		return r, r.gauge()
 	}
-	args := strings.Fields(fmt.Sprintf("dev --plain-accounts always --port 0 --nodes %d --copies %d --witnesses %d --spares %d --shards %d", s.Nodes, s.copies(), s.witnesses()+count(s.SecondWitness), s.Spares, s.PerHome))
+	args := strings.Fields(fmt.Sprintf("dev --port 0 --nodes %d --copies %d --witnesses %d --spares %d --shards %d", s.Nodes, s.copies(), s.witnesses()+count(s.SecondWitness), s.Spares, s.PerHome))
 	if s.Never {
 		args = append(args, "--stand-in-after", "never")
 	}
@@ -111,7 +111,7 @@ func startRig(program, work string, s Setup) (*Rig, error) {
 	if s.TLS {
 		args = append(args, "--tls")
 	}
-	r.dev = r.spawn("dev.log", append(args, r.storageFlags(s)...)...)
+	r.dev = r.spawn("dev.log", slices.Concat(args, s.accountFlags(), r.storageFlags(s))...)
 	for began := time.Now(); !strings.Contains(r.log("dev.log"), "Ctrl-C"); time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			r.stop()
