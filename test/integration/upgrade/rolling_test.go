@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,7 +37,7 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	c.rebuild("north")
 	c.install(older)
 	c.rebuild("south")
-	c.operate("status --json", `"protocol": 13`)
+	harness.Must(t, c.hasInForce(protocol.Oldest))
 
 	t.Log("Until the last node is upgraded, the way back is open.")
 	c.operate("node restart north-1")
@@ -46,10 +47,7 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	harness.Must(t, err)
 	harness.Must(t, os.WriteFile(c.configFile(), append([]byte("plain_accounts = \"always\"\n"), olderConfig...), 0o600))
 	c.operate("node restart --all")
-	harness.Await(t, "the new protocol", func() error {
-		said, _ := c.run(newer, "status --json")
-		return harness.Mentions(said, fmt.Sprint(`"protocol": `, protocol.Newest))
-	})
+	harness.Await(t, "the new protocol", func() error { return c.hasInForce(protocol.Newest) })
 
 	if again := c.place(wallet, "before"); !proto.Equal(again, before) {
 		t.Errorf("a retry across the upgrade got %v, and at first %v", again, before)
@@ -64,6 +62,16 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	harness.Must(t, os.WriteFile(c.configFile(), olderConfig, 0o600))
 	c.install(older)
 	c.refuse(newer, "node restart --all", "no node was touched", "install a newer release")
+}
+
+// hasInForce reads the status's own protocol. Each node there has a field of that name too, for the newest that it speaks.
+func (c *cluster) hasInForce(want protocol.Version) error {
+	said, _ := exec.Command(harness.Binary(c.t), "status", "--json", "--dir", c.Dir).Output() // An alarm makes it exit 1.
+	var status struct{ Protocol protocol.Version }
+	if err := json.Unmarshal(said, &status); err != nil {
+		return err
+	}
+	return harness.Expect(status.Protocol == want, "protocol %d is in force, want %d", status.Protocol, want)
 }
 
 func (c *cluster) rebuild(nodes string) {
