@@ -61,6 +61,7 @@ var cases = map[string]func(*Case){
 	"reopen-races-suspend":    reopenRacesSuspend,
 	"planted-refusals":        plantedRefusals,
 	"restart-with-a-bad-file": restartWithABadFile,
+	"resettle":                resettle,
 	"restores":                restores,
 	"revocations":             revocations,
 	"rival-operators":         rivalOperators,

@@ -236,7 +236,9 @@ func (s *fundsStory) judge() {
 	}
 	if s.Planted {
 		spoilings := fundsSpoilings
-		if s.Limits {
+		if b.Midnights != nil {
+			spoilings = midnightSpoilings
+		} else if s.Limits {
 			spoilings = limitSpoilings
 		}
 		plantInBooks(b, spoilings, s.expect)

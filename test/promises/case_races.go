@@ -365,8 +365,15 @@ func rivalOperators(c *Case) {
 		c.insist(vias[0], c.admin, "AccessService/CreateToken", tokenJSON(fmt.Sprint("last-", i), "admin"), out)
 		secrets[i] = out.Secret
 	}
-	for _, name := range c.administrators(vias[0], "last-0", "last-1") {
-		c.do("token revoke " + name + " --token " + secrets[0])
+	for i, name := range c.administrators(vias[0], "last-0", "last-1") {
+		out, ok := c.try("token revoke " + name + " --token " + secrets[0])
+		isOperator := i == 0 // Its hash is still in every node's configuration.
+		c.expect("revoke-waits-for-every-node", ok != isOperator, "it exited 0=%v: %s", ok, out)
+	}
+	remaining := new(pb.ListTokensResponse)
+	c.insist(vias[0], secrets[0], "AccessService/ListTokens", "{}", remaining)
+	for _, t := range remaining.Tokens {
+		c.expect("revocation-holds", t.Role != "operator" && t.Role != "admin" || strings.HasPrefix(t.Name, "last-"), "%s was revoked, and is listed", t.Name)
 	}
 	atBoth(func(i int) string { return secrets[i] }, "AccessService/RevokeToken", func(i int) string { return fmt.Sprintf(`{"name":"last-%d"}`, 1-i) })
 	c.expect("last-admin-stays", atBoth(func(i int) string { return secrets[i] }, "AccessService/ListTokens", func(int) string { return "{}" }) > 0, "two revoked each other")

@@ -18,6 +18,8 @@ type Books struct {
 	Timed      bool      // the nodes' times are held against the clients' clock. CI's plans do without
 	FundedOnly bool      // as in Setup
 
+	Midnights []Midnight
+
 	// Of one that began with a salvage or a restore:
 	Began   time.Time
 	Earlier []*Try // those of every generation before it
@@ -27,6 +29,12 @@ type Books struct {
 	// The ledger at rest. Each reading has all of its entries or records.
 	Accounts map[string]*pb.ReadAccountResponse
 	Markets  map[string]*pb.ReadMarketResponse
+}
+
+// Midnight is the end of a day by the nodes' clocks, and when that came by the clients'.
+type Midnight struct {
+	time.Time
+	At Tick
 }
 
 // booksChecker judges Books. This file has the rules that need only the ledger, and funds_check.go those that need the clients' record.

@@ -183,6 +183,13 @@ func (c *booksChecker) judgeTimes(statement []*pb.Entry) {
 			c.expect("entries-are-dated-truly", at.After(c.timeOf(s.sent).Add(-clockSlack)) && at.Before(c.timeOf(s.answered).Add(clockSlack)),
 				"it was sent at %v and answered at %v: {%v}", c.timeOf(s.sent), c.timeOf(s.answered), e)
 		}
+		for _, m := range c.Midnights {
+			// A debit that is rejected for a limit is its bet's answer too.
+			counted := answerRestsOnIt && bounds(stakeLimit, e.Kind) || e.Reason == overLimit
+			if limited := len(c.counts[e].read()) > 0; limited && counted && c.spanOf(key, e).sent > m.At+ticks(clockSlack) {
+				c.expect("no-bet-counts-in-a-day-that-is-over", !at.Before(m.Time), "it was first sent %v ms after %v: {%v}", c.spanOf(key, e).sent-m.At, m.Time, e)
+			}
+		}
 		if e.Kind != statusChange {
 			continue
 		}

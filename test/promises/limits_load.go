@@ -181,32 +181,40 @@ func (s *fundsStory) moveAShard() {
 }
 
 // fundsAtMidnight sets every clock to a few seconds before the end of a day, again and again, and harms a region just as the day ends.
-// The ends of weeks and of months are among them.
+// The ends of weeks and of months are among them. A region that hibernates wakes with its clocks where they stopped.
 func fundsAtMidnight(c *Case) {
 	s := newFundsStory(c)
-	s.load.books.Timed = false
-	set := func(target string) {
+	books := s.load.books
+	books.Timed = false
+	edit := func(target string, edit func(wall, monotonic *dial)) {
 		for _, n := range c.named(target) {
-			name := c.nodes[n].Name
-			within(10*time.Second, func() bool { // A node that has just started may not have found its clocks yet.
-				return c.setClocks(name, func(wall, _ *dial) { wall.Base = wall.Since + int64(s.load.ahead()) }) == nil
-			})
+			within(10*time.Second, func() bool { return c.setClocks(c.nodes[n].Name, edit) == nil }) // It may only just have started.
 		}
 	}
+	inStep := func(wall, _ *dial) { wall.Base = wall.Since + int64(s.load.ahead()) }
 	stop := s.load.start()
 	s.forItsSeconds(func() {
 		s.whole()
+		const notice = 7 * time.Second
 		midnight := endOf(draw(c, byDay, byWeek, byMonth), time.Now().Add(s.load.ahead()+time.Minute))
-		s.load.clocksAhead.Store(int64(time.Until(midnight) - 7*time.Second))
+		s.load.clocksAhead.Store(int64(time.Until(midnight) - notice))
+		books.Midnights = append(books.Midnights, Midnight{midnight, s.load.now() + ticks(notice)})
 		c.say("STEP every clock says %v", time.Now().Add(s.load.ahead()).UTC())
-		set("all")
-		time.Sleep(5*time.Second + c.upTo(2*time.Second))
-		region := draw(c, "north", "south")
-		harm, cure, _ := strings.Cut(draw(c, "kill HERE,start HERE", "pause HERE,resume HERE", "cut HERE,heal", "heal,heal"), ",")
-		c.faults(strings.ReplaceAll(harm, "HERE", region))
-		time.Sleep(c.upTo(3 * time.Second))
-		c.faults(strings.ReplaceAll(cure, "HERE", region))
-		set(region)
+		edit("all", inStep)
+		time.Sleep(time.Until(midnight.Add(-s.load.ahead())) - c.upTo(draw(c, 2*time.Second, 6*time.Second)))
+
+		region, harm := draw(c, "north", "south"), draw(c, "kill", "pause", "cut", "hibernate", "hibernate")
+		c.faults(strings.Replace(harm, "hibernate", "pause", 1) + " " + region)
+		if harm == "hibernate" {
+			edit(region, func(wall, monotonic *dial) { wall.Rate, monotonic.Rate = 0, 0 })
+		}
+		time.Sleep(time.Until(midnight.Add(-s.load.ahead())) + c.upTo(2*time.Second))
+		if harm == "hibernate" {
+			edit(region, func(wall, monotonic *dial) { wall.Rate, monotonic.Rate = trueRate, trueRate })
+		}
+		c.faults("heal", "resume "+region, "start "+region)
+		time.Sleep(c.upTo(2 * time.Second))
+		edit(region, inStep)
 		time.Sleep(2 * time.Second)
 	})
 	stop()

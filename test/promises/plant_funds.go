@@ -68,6 +68,10 @@ var limitSpoilings = map[string]func(*Books){
 	"a-deposit-ends-plain-bets":  redecide(kindBet, pb.Reason_REASON_FUNDED_ONLY, 0),
 }
 
+var midnightSpoilings = map[string]func(*Books){
+	"no-bet-counts-in-a-day-that-is-over": editEntries(entryWas(debit, 0), func(e *pb.Entry) { e.DecidedAt.Seconds -= 3 }),
+}
+
 // entryWas matches entries by their reason, or with none those that were accepted.
 func entryWas(kind pb.EntryKind, reason pb.Reason) func(*pb.Entry) bool {
 	return func(e *pb.Entry) bool { return e.Kind == kind && e.Reason == reason }

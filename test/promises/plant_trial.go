@@ -47,6 +47,8 @@ func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status i
 		"planted-funds":    slices.Sorted(maps.Keys(fundsSpoilings)),
 		"planted-limits":   slices.Sorted(maps.Keys(limitSpoilings)),
 		"planted-line":     slices.Sorted(maps.Keys(lineSpoilings)),
+		"planted-midnight": {"no-bet-counts-in-a-day-that-is-over"},
+		"planted-resettle": {"a-wrong-sum-reverses-nothing", "a-result-is-corrected-once", "statements-read-any-way", "what-is-left-is-told", "unknown-fields-are-refused"},
 		"planted-claims":   {"recover-claims-only-what-it-has"},
 		"planted-floor":    {"floor-needs-no-operator"},
 		"planted-cut":      {"revoke-waits-for-every-node", "cut-off-node-goes-quiet"},
