@@ -7,6 +7,7 @@
 //	queue.go     whose writes those are
 //	spare.go    how many more a queue may send while its writes are prompt
 //	flood.go    what a line earns, and when it shows a flood
+//	refusal.go  when a refused write is asked back
 //	markets.go  which markets are busy enough for a queue of their own
 //	grant.go    how much a stream may send, so that it is not refused
 //

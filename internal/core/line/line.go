@@ -19,17 +19,8 @@ const (
 	Patience = Longest * 3 / 2
 	// ClosingPatience takes its place once the node is stopping. It is enough for a burst that the shard can carry.
 	ClosingPatience = 200 * time.Millisecond
-	// pushback is when a refused write is asked back. By then a quarter of the line has gone.
-	pushback = Longest / 4
 	// tidyEvery is how often queues that are idle are looked for.
 	tidyEvery = keepIdleFor / 4
-)
-
-// Without an owner the load is not the cause, and to report an overload would send an operator looking for capacity.
-var (
-	overloaded = &call.Answer{Code: call.Overloaded, RetryAfter: pushback, Detail: "too many of this token's writes are waiting for this shard: send it again"}
-	ownerless  = &call.Answer{Code: call.Unavailable, RetryAfter: pushback / 4, Detail: call.WhyNoMoreCanWait}
-	stopping   = &call.Answer{Code: call.Unavailable, Detail: "this node is shutting down: send this to another"}
 )
 
 // Line holds the writes that have entered one node and have yet to be answered. Times count from any fixed moment.
@@ -85,7 +76,7 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 	}
 	q := g.queueFor(label.Token, kindOf(write.Request.Op, alone && label.Vital), xxh3.HashString(write.Request.Book()))
 	if q.full() {
-		return g.refusal()
+		return g.refusal(q.askBack(l.now))
 	}
 	label.Busy = q.market != 0 && label.Priority == call.Ordinary
 	q.joining.For(label).Add(write)
@@ -95,13 +86,6 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 
 // Close has the line give up on the writes that do not soon leave it, so that their clients can take them to another node.
 func (l *Line) Close() { l.closing = true }
-
-func (g *gate) refusal() *call.Answer {
-	if g.owner == 0 {
-		return ownerless
-	}
-	return overloaded
-}
 
 // Advance appends the writes that may now go to their shards. It answers those that have waited too long by calling giveUp.
 func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*call.Slab, *call.Answer)) []*call.Slab {
@@ -140,7 +124,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 
 // updateQueues dates the writes that have joined since the last Advance, and gives up on the oldest.
 func (l *Line) updateQueues(g *gate, giveUp func(*call.Slab, *call.Answer)) {
-	patience, why := Patience, g.refusal()
+	patience, why := Patience, g.refusal(pushback)
 	if l.closing {
 		patience, why = ClosingPatience, stopping
 	}

@@ -210,7 +210,7 @@ func TestAShardThatStaysStoppedHoldsUpNoOther(t *testing.T) {
 	if t.Log(rest); rest.longest > usualPath+ms || rest.decided < rest.offered*86/100 {
 		t.Error("want all in time that are for other shards")
 	}
-	if why := m.gates[0][call.Ordinary].refusal(); why.Code != call.Unavailable || len(m.Statement(0).Silent) != 1 {
+	if why := m.gates[0][call.Ordinary].refusal(pushback); why.Code != call.Unavailable || len(m.Statement(0).Silent) != 1 {
 		t.Errorf("a refusal would say %+v", why)
 	}
 	m.stop()

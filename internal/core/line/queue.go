@@ -61,6 +61,7 @@ type queue struct {
 	joining call.Sorter // Those that have come since the last Advance.
 	slabs   fifo.Queue[waitingSlab]
 	usedAt  time.Duration
+	backAt  time.Duration // When the last write that it refused should come back.
 }
 
 // kind parts a token's writes of one priority, so that a flood of one kind holds up no other.
