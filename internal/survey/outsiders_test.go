@@ -45,22 +45,29 @@ func TestASalvageTakesANodeThatAnOldListOfMembersLacks(t *testing.T) {
 }
 
 // A spare hears the members, and so learns their generation. They do not talk to it until its add has been made.
-func TestANodeWhoseAddFailedHasNoSlowLink(t *testing.T) {
-	w := surveytest.New()
-	statuses, spare := w.Statuses(), w.Status("north-2")
-	spare.Node, spare.Replicas = "north-3", nil
-	var file []client.Node
-	for _, s := range append(statuses, spare) {
-		file = append(file, client.Node{Name: s.Node, URL: serve(t, s)})
-	}
-	s, err := surveyorOf(file...).Take(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == spare.Node && n.Answered() }) {
-		t.Fatalf("the survey lacks %s: %+v", spare.Node, s.Nodes)
-	}
-	if found := s.Diagnose(false).Troubles; len(found) > 0 {
-		t.Errorf("in a cluster that is well, it finds %+v", found)
+func TestANodeWhoseAddFailedChangesNoLinksState(t *testing.T) {
+	for name, trouble := range map[string]func(*world){
+		"all is well":            func(*world) {},
+		"North's links are thin": func(w *world) { w.Thin("north", "south"); w.Thin("north", "witness") },
+	} {
+		w := surveytest.New()
+		trouble(w)
+		spare := w.Status("north-2")
+		spare.Node, spare.Replicas = "north-3", nil
+		var file []client.Node
+		for _, s := range append(w.Statuses(), spare) {
+			file = append(file, client.Node{Name: s.Node, URL: serve(t, s)})
+		}
+		s, err := surveyorOf(file...).Take(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == spare.Node && n.Answered() }) {
+			t.Fatalf("the survey lacks %s: %+v", spare.Node, s.Nodes)
+		}
+		got, want := s.Diagnose(false).Troubles, diagnose(trouble).Troubles
+		if !slices.EqualFunc(got, want, func(a, b Trouble) bool { return a.Happened.Short == b.Happened.Short }) {
+			t.Errorf("if %s, it finds %+v, want %+v", name, got, want)
+		}
 	}
 }

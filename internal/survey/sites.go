@@ -101,7 +101,7 @@ func (s *Survey) describeLinks() []Link {
 // bad link. Nor is one node's bad uplink.
 func (s *Survey) describeLink(a, b Site) Link {
 	l := Link{Name: a.ID.String() + "-" + b.ID.String(), between: [2]Site{a, b}}
-	witnesses := func(n *Node) bool { return n.Answered() && !s.hasBadUplink(n) }
+	witnesses := func(n *Node) bool { return n.testsLinks() && !s.hasBadUplink(n) }
 	inA, inB := a.where(witnesses), b.where(witnesses)
 	l.Via = carriers(inA, inB)
 	deafInA, deafInB := inA.withLink(LinkDown, inB), inB.withLink(LinkDown, inA)
@@ -139,13 +139,17 @@ func (s *Survey) isCutOff(site Site) bool {
 	})
 }
 
+// testsLinks reports whether what a node hears, and who hears it, says anything of the network. The members
+// do not talk to one whose add was never made, however good its link is.
+func (n *Node) testsLinks() bool { return n.Answered() && (!n.unlisted || n.Replicas > 0) }
+
 // hasBadUplink reports whether none of a node's links to the other sites is well, although a neighbour's are.
 func (s *Survey) hasBadUplink(n *Node) bool {
 	abroad := s.where(func(other *Node) bool { return other.Answered() && other.Site != n.Site })
 	connected := func(n *Node) bool {
 		return slices.ContainsFunc(abroad, func(other *Node) bool { return n.linkTo(other) == LinkUp && other.linkTo(n) == LinkUp })
 	}
-	return n.Answered() && !connected(n) && len(s.where(func(other *Node) bool { return other.Site == n.Site && connected(other) })) > 0
+	return n.testsLinks() && !connected(n) && len(s.where(func(other *Node) bool { return other.Site == n.Site && connected(other) })) > 0
 }
 
 // linkTo is the state of a direct link, as this end sees it.

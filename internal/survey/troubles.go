@@ -144,11 +144,9 @@ func (e examination) nodesHeardOnly() []Trouble {
 	}}
 }
 
-// uplinksBad leaves out a node that has just started, and is still dialling. It also leaves out one whose add
-// was never made: the members do not talk to it, however good its link is.
+// uplinksBad leaves out a node that has just started, and is still dialling.
 func (e examination) uplinksBad() (found []Trouble) {
-	neverAdded := func(n *Node) bool { return n.unlisted && n.Replicas == 0 }
-	for _, n := range e.where(func(n *Node) bool { return e.hasBadUplink(n) && n.Unvouched == 0 && !neverAdded(n) }) {
+	for _, n := range e.where(func(n *Node) bool { return e.hasBadUplink(n) && n.Unvouched == 0 }) {
 		abroad := e.where(func(other *Node) bool { return other.Site != n.Site })
 		state := LinkDown
 		if (nodes{n}).hearDirectly(abroad) {
