@@ -52,6 +52,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
 - [One stop](one-stop.md) for the upgrade to protocol 12, in place of six versions of gates.
+- [Rehearsing the upgrade from `f1015449`](upgrading-from-f1015449.md) with its own commands and SDKs, through faults and back, and a first day.
 - [Fields that a node does not know](fields-that-a-node-does-not-know.md) are refused, and the SDKs hold back those that the last release ignores.
 - [Protocol 12 leaves live clusters](protocol-12-leaves.md), and its stored data stays.
 - [Something to install](packaging.md): one Go program writes the archives, packages and images, and the package restarts nothing.

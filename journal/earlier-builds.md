@@ -22,6 +22,7 @@ Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an accou
 | A client that left out a funded account's prefix [bet with no money](a-forgotten-prefix.md) | A market's `escrow` is more than its `fundedEscrow` |
 | [A piped export skipped records](bugs/a-piped-export-skips-records.md) when its reader died | Look for gaps in each market's positions, and at their ends, against a new export |
 | The export's `statement` view [gave a funded account a wrong balance](bugs/the-exported-statement-ignores-funds.md) | Export again into the same schema, and repeat whatever was drawn from that view |
+| An older export [went on writing after a newer one had migrated its schema](bugs/an-older-export-outlives-the-migration.md) | If `records` has a `kind` that is a number, export again into a new schema |
 | [A repeated `reopen --prefix` or `reopen --blanket` ended a later suspension](bugs/a-repeated-reopen-ends-a-later-suspension.md) | `market read` shows a reopen after a blanket suspension, sooner than its trader meant |
 | Under protocol 12, [overlapping stops counted as one](bugs/old-stops-count-as-one.md), and one reopen ends them all | A market's or an account's records show two stops without `beginsStop`, and then one reopen |
 | [The command of `2920495c` skipped a market that had several suspensions](bugs/an-older-command-skips-a-market.md) | Its `suspend --prefix` printed "left" for that market |

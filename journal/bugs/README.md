@@ -64,6 +64,7 @@ These, and all below, are mended.
 - [An index that was kept for a lost entry could lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
 - [A piped export skipped records when its reader died](a-piped-export-skips-records.md)
 - [The export's `statement` view gave a funded account a wrong balance](the-exported-statement-ignores-funds.md)
+- [An older export went on writing after its schema was migrated](an-older-export-outlives-the-migration.md)
 - [A repeated `reopen --prefix` ended a later suspension](a-repeated-reopen-ends-a-later-suspension.md)
 - [Stops that are made before the upgrade ends count as one](old-stops-count-as-one.md)
 - [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)

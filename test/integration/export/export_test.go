@@ -104,6 +104,32 @@ func TestTheFirstSchemaGainsTheLaterColumns(t *testing.T) {
 	db.mustEqual(ledger)
 }
 
+// Only a migration mends the rows that an older export wrote, so that export must write none after it.
+func TestAMigrationStopsAnExportThatIsStillRunning(t *testing.T) {
+	db := startPostgres(t)
+	older := db.openSink()
+	harness.Must(t, older.Write(t.Context(), &client.FeedPage{Cursor: "1"}))
+	_, err := db.conn.Exec(t.Context(), dropReversals)
+	harness.Must(t, err)
+
+	db.openSink() // It migrates, and finds nothing new to write.
+	if err := older.Write(t.Context(), &client.FeedPage{Cursor: "2"}); err == nil || !strings.Contains(err.Error(), "another export") {
+		t.Fatalf("the export from before the migration got %v", err)
+	}
+	newer := db.openSink()
+	if newer.Cursor() != "1" {
+		t.Errorf("the next export carries on from %q", newer.Cursor())
+	}
+	harness.Must(t, newer.Write(t.Context(), &client.FeedPage{Cursor: "2"}))
+}
+
+func (db *database) openSink() export.Sink {
+	sink, err := export.ToPostgres(db.t.Context(), db.url, "homeward")
+	harness.Must(db.t, err)
+	db.t.Cleanup(func() { _ = sink.Close() })
+	return sink
+}
+
 // exporter is a running homeward export --follow.
 type exporter struct {
 	cmd    *exec.Cmd
@@ -255,15 +281,9 @@ func (db *database) mustNoticeTampering(more ...string) {
 
 func TestHaltsAreStoredWithTheirCursorOrNotAtAll(t *testing.T) {
 	db := startPostgres(t)
-	open := func() export.Sink {
-		sink, err := export.ToPostgres(t.Context(), db.url, "homeward")
-		harness.Must(t, err)
-		t.Cleanup(func() { _ = sink.Close() })
-		return sink
-	}
 	halt := &client.HaltRecord{Shard: "north/0", Halt: "h", DecidedAt: timestamppb.Now(), AskedBy: "risk", Leap: 1 << 40}
 	resume := &client.HaltRecord{Shard: "north/0", Halt: "h", Resume: true, DecidedAt: timestamppb.Now()}
-	first, overtaken := open(), open()
+	first, overtaken := db.openSink(), db.openSink()
 	harness.Must(t, first.Write(t.Context(), &client.FeedPage{Cursor: "1", Halts: []*client.HaltRecord{halt}}))
 	if overtaken.Write(t.Context(), &client.FeedPage{Cursor: "2", Halts: []*client.HaltRecord{resume}}) == nil {
 		t.Error("an export that was overtaken went on")
