@@ -598,6 +598,7 @@ These, and all below, are mended.
 - [In an upgrade, a lone new node that was cut off paged for shards that took bets](a-lone-upgraded-node-pages-falsely.md)
 - [A reopen by prefix failed beside traders' merged suspensions](traders-merged-suspensions-fail-a-reopen.md)
 - [TypeScript's `readFeed` dropped a misspelt cursor](typescript-feed-drops-its-cursor.md)
+- [`status` blamed the links where a node only lacked an address](status-blames-links-for-a-missing-address.md)
 
 ## Checks
 - [`status` goes on advising a salvage, to the simulator's operator](status-advises-a-salvage-for-ever.md)
