@@ -19,11 +19,8 @@ func (c *Client) Warm(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
 	defer cancel()
+	c.router.learnRoutes(ctx)
 	var wg sync.WaitGroup
-	for _, region := range regions {
-		wg.Go(func() { c.router.refresh(ctx, region, 0) })
-	}
-	wg.Wait()
 	for _, region := range regions {
 		for _, e := range c.router.endpoints(region) {
 			s := e.session.Load()

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -49,6 +52,33 @@ func TestOneURLIsEnoughToFindEveryNode(t *testing.T) {
 		f.useTLS()
 		f.Nodes, o.Region = []client.Node{{URL: "HTTPS://Witness-1/"}}, ""
 		c := f.connect(o)
+		wantLatency(t, c, bet("north.m"), commit)
+		wantLatency(t, c, bet("south.m"), commit)
+		wantArrivals(t, f, map[string]int{"north-2": 1, "south-2": 1})
+	})
+}
+
+// The first answer that lists the nodes closes the contact point, and so ends the other region's question too.
+func TestWarmLearnsBothRegionsRoutesThoughItsContactPointIsClosed(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		var asked atomic.Int64
+		var warming atomic.Bool
+		f.restate.Store(new(func(status *node.Status) {
+			if status.Node.Site() != topology.Witness {
+				return
+			}
+			if warming.Load() {
+				time.Sleep(time.Duration(asked.Add(1)) * time.Millisecond)
+			} else {
+				time.Sleep(100 * time.Millisecond) // So that Warm's own questions overtake those of the background.
+			}
+		}))
+		f.useTLS()
+		f.Nodes, o.Region = []client.Node{{URL: "https://witness-1"}}, ""
+		c := f.open(o)
+		synctest.Wait()
+		warming.Store(true)
+		must(t, c.Warm(t.Context()))
 		wantLatency(t, c, bet("north.m"), commit)
 		wantLatency(t, c, bet("south.m"), commit)
 		wantArrivals(t, f, map[string]int{"north-2": 1, "south-2": 1})
