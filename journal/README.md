@@ -103,6 +103,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [The tests that changed after `2920495c`](changed-tests.md): an independent verdict on each, and which are still weak.
 - [Those that changed after `f1015449`](changed-tests-of-the-line.md): two of them hid a miss of time.
 - [Checks that can fail](checks-that-can-fail.md): time in a drill's verdict, deadlines in the audit, and a real sync.
+- [A shorter manual](a-shorter-manual.md): what was cut, where it went, and what a comparison with the longer one found.
 
 **Speed**
 - [Slabs](slabs.md): requests and records cross the core as bytes. [What each step gained](slabs-measured.md).
