@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
@@ -44,30 +45,40 @@ func TestASalvageTakesANodeThatAnOldListOfMembersLacks(t *testing.T) {
 	}
 }
 
-// A spare hears the members, and so learns their generation. They do not talk to it until its add has been made.
+// surveyWithASpare has north-3, whose add failed. It hears the members, and so has their generation, but they do not talk to it.
+func surveyWithASpare(t *testing.T, trouble func(*world)) *Survey {
+	w := surveytest.New()
+	trouble(w)
+	spare := w.Status("north-2")
+	spare.Node, spare.Replicas = "north-3", nil
+	var file []client.Node
+	for _, s := range append(w.Statuses(), spare) {
+		file = append(file, client.Node{Name: s.Node, URL: serve(t, s)})
+	}
+	s, err := surveyorOf(file...).Take(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
 func TestANodeWhoseAddFailedChangesNoLinksState(t *testing.T) {
 	for name, trouble := range map[string]func(*world){
 		"all is well":            func(*world) {},
 		"North's links are thin": func(w *world) { w.Thin("north", "south"); w.Thin("north", "witness") },
 	} {
-		w := surveytest.New()
-		trouble(w)
-		spare := w.Status("north-2")
-		spare.Node, spare.Replicas = "north-3", nil
-		var file []client.Node
-		for _, s := range append(w.Statuses(), spare) {
-			file = append(file, client.Node{Name: s.Node, URL: serve(t, s)})
-		}
-		s, err := surveyorOf(file...).Take(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == spare.Node && n.Answered() }) {
-			t.Fatalf("the survey lacks %s: %+v", spare.Node, s.Nodes)
-		}
-		got, want := s.Diagnose(false).Troubles, diagnose(trouble).Troubles
+		got, want := surveyWithASpare(t, trouble).Diagnose(false).Troubles, diagnose(trouble).Troubles
 		if !slices.EqualFunc(got, want, func(a, b Trouble) bool { return a.Happened.Short == b.Happened.Short }) {
 			t.Errorf("if %s, it finds %+v, want %+v", name, got, want)
 		}
+	}
+}
+
+func TestANodeWhoseAddFailedIsNoMember(t *testing.T) {
+	if knownissue.StillFails(t, "a-failed-add-passes-for-a-member", "north-3 is among the members") {
+		return
+	}
+	if slices.ContainsFunc(surveyWithASpare(t, func(*world) {}).Nodes, func(n Node) bool { return n.Name == "north-3" }) {
+		t.Error("north-3 is among the members")
 	}
 }

@@ -21,6 +21,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A clock that is fast past the end of a certificate refuses it](a-fast-clock-refuses-certificates.md)
 - [With a region dead, a shard that needs a full witness again takes no suspension](a-full-witness-is-needed-in-an-outage.md)
+- [A node whose add failed passes for a member](a-failed-add-passes-for-a-member.md)
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)

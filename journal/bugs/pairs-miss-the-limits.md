@@ -97,6 +97,8 @@ one run of four, and it is now in every run. At 1 and at 1.5 Mbit/s it is so in 
 
 With those causes mended, one run at 700 kbit/s waited for 10.9 s, where it had waited for 18.2.
 
+Real nodes [miss at 3 Mbit/s too](../sixth-check.md#a-thin-link-and-48-shards), in some runs.
+
 Keys stay in doubt for as long as a thin link is offered more than it carries, since each resolve needs a record too, and takes turns with the bets. The outside check saw 11.8 s with North's links at 3 Mbit/s, and `chaos` 10.3 s with the witness dead and 5 Mbit/s.
 In the simulator, 6,000 bets a second on the latter keep a key in doubt for 15.2 s. We built a rule that refuses all bets for half a second after any resolve was refused. That left 11.4 s, and would let resolves stop every bet, so we did not keep it.
 `TestKeysInDoubtGetTheirTurnOnAThinLink` is expected to fail.

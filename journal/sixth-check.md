@@ -1,0 +1,58 @@
+# A sixth check from outside
+
+The checker had written none of the changes since `f1015449`. It listed what the pages now promise, in [PROMISES.md](../test/promises/PROMISES.md), and taught [the outside check](../test/promises) the new promises. It read the source only to trace failures.
+
+**No answer was wrong, and no acknowledged record was lost.** The machine was shared and very busy, and most runs had two to four cores. So every time here is rough.
+
+## What is new in the check
+
+| Plan | Tries |
+| --- | --- |
+| `limits`, `limits-and-lost-power`, `limits-salvaged` | Limits, cuts and rises, exclusions with an end, reversals and debts, racing through both regions while nodes fail. Also a cluster that takes only funded bets, and `shard move` |
+| `limits-in-bursts` | The same, with 20,000 funded bets at once in each episode of faults |
+| `limits-at-midnight` | The ends of days, weeks and months, while a region dies, is cut off or is frozen |
+| `the-line` | A burst, and a flood of three times the measured rate, on nodes that share one core |
+| `resettle`, `shard-moves`, `rolling-upgrade`, `tokens` | The new commands and roles, and an upgrade from `f1015449` node by node |
+
+## Where the check was wrong
+
+Nobody had played most of its plans for several days, since CI has only three of them.
+
+| Plan | What failed | Why, and what replaced it |
+| --- | --- | --- |
+| Three seeds with `suspend-all` | `nothing-invented`, `right-decision` | Its model had one suspension a market. After a halt, the trader's reopen is rejected, and its next suspension stands beside the first. The model now keeps each, and holds every reopen's outcome and status to that. The three kept histories pass under it |
+| `later-lives` | `right-decision` | The same, for a market that was created suspended and then amended |
+| `tokens`, `rival-operators` | They could not finish | The revocation of an operator's token now exits 1 while the nodes have its hash. They expect that, and that the token is gone |
+| `thin-index`, three times | `restart-needs-no-store` | It went by the exit of `status`, which fails while no store is in reach. It now has every market accept a bet |
+| `upgrade` | It could not start | It gave `f1015449` a flag that only later builds have |
+| `the-line`, three times, as it was being written | `the-line-keeps-order` | See below |
+
+Our first model of suspensions let a reopen name a version from during a halt, as `docs/api.md` seemed to allow. The node rejects that, as `docs/trading.md` says. The first page now does too.
+
+**The order of the line** was first held to be that of the ledger. But behind the line, bets of one message pass each other by tens of milliseconds, and a stream promises no order.
+The second rule compared the times of sending of neighbours in the ledger, and took a run of refused bets for an overtaking of 679 ms: the two bets were decided in one batch. The rule is now that no bet is decided 400 ms after one that was sent later.
+
+One more run, of `health`, could not finish because we had given it a copy of the pages without `deploy/`.
+
+## What it found
+
+- **[A node whose add failed passes for a member](bugs/a-failed-add-passes-for-a-member.md).** The false warnings are mended. Two plans still fail for the rest.
+- **With every site 600 ms from the others,** seed 3700968341 [kept a key in doubt for 12 s](bugs/a-region-change-waits-for-a-late-link.md), and `status` was not well a minute later, in two runs of two.
+- **Seed 600968345 stopped for about 75 s** after two power cuts, until its client gave up. Its 13 nodes, client and relay had two cores, which four more clusters were using too. The relay answered up to 2 s late, and reset the nodes' connections. No node exited.
+  The ledgers were not read, so that run's answers are unchecked. We did not trace it further. It passed three more times, twice on four cores and once on two.
+
+### A thin link and 48 shards
+
+`thin-link-and-48-shards` kills North, and leaves South 3 Mbit/s to the witnesses. Its limit is 10 s. These are the longest stalls of a shard, in seconds:
+
+| Build | Runs |
+| --- | --- |
+| `f1015449` | 1.5, 2.8, 2.9, 3.4, 3.5, 4.7, 8.6 |
+| `295484b6` | 1.0, 1.3, 4.3, 5.2 |
+| `b418422d` | 1.7, 3.1, 7.9, **10.6** |
+| `062a8725` | 3.0, 3.5, 5.6, 9.1 |
+| `c01147c1` | 1.4, 2.5, 7.2, 7.5 |
+| `afabfe13` | 2.4, 4.8, 5.8, 9.7, 9.7, **10.8**, **11.5**, **12.3** |
+
+It looks worse than it was, but so few runs with such a spread name no commit. In the run that we read, the stalled shards were those that two of South's nodes had taken over. One's owner stepped down after 6 s without a majority, and needed 5 s more to serve again.
+It is listed with [the other slow majorities](bugs/pairs-miss-the-limits.md).
