@@ -16,7 +16,7 @@ The checker had written none of the changes since `f1015449`. It listed what the
 
 ## Where the check was wrong
 
-Nobody had played most of its plans for several days, since CI has only three of them.
+CI plays only three of its plans, so nothing had shown these.
 
 | Plan | What failed | Why, and what replaced it |
 | --- | --- | --- |
@@ -31,6 +31,8 @@ Our first model of suspensions let a reopen name a version from during a halt, a
 
 **The order of the line** was first held to be that of the ledger. But behind the line, bets of one message pass each other by tens of milliseconds, and a stream promises no order.
 The second rule compared the times of sending of neighbours in the ledger, and took a run of refused bets for an overtaking of 679 ms: the two bets were decided in one batch. The rule is now that no bet is decided 400 ms after one that was sent later.
+
+`-plant` caught 143 of 144 planted errors, with those of every new rule. It misses `recover-claims-only-what-it-has`, in four runs of four: `recover` now notices the old disks of `claims`, and refuses. So nothing here tries that promise.
 
 One more run, of `health`, could not finish because we had given it a copy of the pages without `deploy/`.
 

@@ -21,9 +21,20 @@ import (
 //go:embed scenarios/*.txt
 var scenarios embed.FS
 
+// shortList is the scenarios that try most of the promises in a quarter of an hour.
+const shortList = `one-region-after-the-other surge the-line later-lives funds funds-and-eviction funds-from-a-backup funds-from-a-store funds-resent-after-a-salvage
+	limits limits-in-bursts limits-at-midnight limits-salvaged limits-and-lost-power resettle back-office small-print bad-input sdk emergency-stop health syncs
+	wrong-clocks deadlines-in-a-freeze hibernations lost-power crash-points restart-during-a-cut never-standing-in full-disks
+	slow-disk-then-the-other-region-dies thin-link-completes-the-majority shard-moves emptied-region witness-replaced-during-a-cut rolling-upgrade
+	restart-with-a-bad-file founding floors recover-with-loss disasters-in-a-swap claims restores archive lost-volumes thin-index rot-mended-by-a-store
+	rot-mended-by-a-backup postgres tokens revocations rival-operators long-cut certificates hostile-clients`
+
 // plans gives those that the flags name: scenarios, by name or as files, and then seeds.
 func plans(seeds, names string, seconds int) (all []*Plan, err error) {
 	list := strings.FieldsFunc(names, func(r rune) bool { return r == ',' })
+	if names == "short" {
+		list = strings.Fields(shortList)
+	}
 	if names == "all" {
 		list = nil
 		files, _ := scenarios.ReadDir("scenarios")
@@ -86,7 +97,7 @@ func nemesisMain(args []string) {
 	flags.StringVar(&c.keep, "keep", filepath.Join(os.TempDir(), "homeward-promises"), "the folder for runs; of those that pass, only the verdict is left there")
 	flags.BoolVar(&c.keepAll, "keep-all", false, "leave those that pass too, and the nodes' data")
 	seeds := flags.String("seeds", "", "seeds to play, such as 1-30,45")
-	names := flags.String("scenarios", "", "named scenarios or files of plans, with commas between, or all")
+	names := flags.String("scenarios", "", "named scenarios or files of plans, with commas between, or all, or short")
 	fresh := flags.Int("fresh", 0, "how many fresh seeds to play of the first four families, and as many again of the rest; with none of -seeds, -scenarios and -fresh, it plays every scenario and 12")
 	seconds := flags.Int("seconds", 60, "the length of a seed's load")
 	volumeBytes := flags.Int("volume-bytes", 0, "end volumes at this size in every plan that names none, but for upgrades")
