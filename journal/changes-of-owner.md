@@ -57,7 +57,8 @@ These are the slowest bets in the first 3 s, in the simulator, in six timings be
 A clock that ran 4% slow made the 180 ms look like 173. And South gave a head start to North's other node, whose last report looked sound. The owner acts only if a replica elsewhere is seeking a successor, so a pause of every node moves nothing.
 It [steps down if it can](leaving-a-slow-region.md#a-starved-owner). With the witness dead it cannot, and hands over if such a replica has its whole log.
 
-An owner that woke from a long pause could also depose its successor, since it counted on a vote from a report that had waited in its socket. Such a report is now passed over.
+An owner that woke from a long pause could also depose its successor, since it counted on a vote from a report that had waited in its socket. That replica now counts as promised to itself.
+At first it was left out of the poll. A rival then lost sight of the better candidate just as that one stood, gave it no head start, and deposed it: see [the matrix's misses](bugs/pairs-miss-the-limits.md#three-misses-traced).
 
 ## Going home
 **In a burst.** A node compares the bytes that its logs take now with their average over 20 s. Half as much again is a burst, so one of 2.5 times the peak holds shards back for 12 s, and any load that lasts becomes the usual one.

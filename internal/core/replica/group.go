@@ -228,13 +228,17 @@ func (g *group) polled(p *peer) bool {
 	return p.reported && g.now.Awake.Since(p.reportedAt) < peers.SilentAfter+2*g.pause(p.node)
 }
 
-// hasStoodSince reports whether a replica's last report is out of date, since another is promised to it in a later epoch.
-// An owner that wakes from a pause finds such reports waiting. If it counted on that vote, its bid would depose its successor.
-func (g *group) hasStoodSince(p *peer) bool {
-	return slices.ContainsFunc(g.peers, func(voter *peer) bool {
+// promiseOf returns a replica's promise. If another is promised to it in a later epoch than its last report, it has stood
+// since, and is promised to itself. A replica that counted on its vote, or no longer gave it a head start, would depose it.
+// An owner that wakes from a pause finds such reports waiting, and so does a rival whose way to the candidate is a detour.
+func (g *group) promiseOf(p *peer) lease.Promise {
+	for _, voter := range g.peers {
 		promise := voter.standing.Promise
-		return g.polled(voter) && voter.epoch > p.epoch && promise.Holder == p.node && promise.Left(g.now.Mono) > 0
-	})
+		if g.polled(voter) && voter.epoch > p.epoch && promise.Holder == p.node && promise.Left(g.now.Mono) > 0 {
+			return promise
+		}
+	}
+	return p.standing.Promise
 }
 
 // missedReports reports whether a replica has left two requests for a report unanswered, as one does that is starved and has yet to know it.

@@ -89,8 +89,9 @@ func (o *outlook) poll() lease.Poll {
 		Now:        o.now.Mono, Rank: o.group.rank, Standings: []lease.Standing{o.standing()},
 	}
 	for _, p := range o.group.peers {
-		if o.group.polled(p) && !o.group.deaf(p.node) && !o.group.hasStoodSince(p) {
+		if o.group.polled(p) && !o.group.deaf(p.node) {
 			st := p.standing
+			st.Promise = o.group.promiseOf(p)
 			st.Hears = o.group.node(p.node).Hears
 			st.Full = o.group.node(p.node).Full
 			poll.Standings = append(poll.Standings, st)

@@ -267,3 +267,28 @@ func TestACampaignEndsOnceAVoteThatItNeedsIsKnownToBeLost(t *testing.T) {
 		}
 	}
 }
+
+// A voter's report can overtake the request of the candidate that it has voted for. That used to end the head start.
+func TestACandidateThatIsKnownOnlyFromItsVoterKeepsItsHeadStart(t *testing.T) {
+	for name, c := range map[string]struct {
+		free []topology.NodeID
+		want any
+	}{
+		"if the rest are enough": {[]topology.NodeID{north, south2}, headStart},
+		"if its vote is needed":  {[]topology.NodeID{south2}, "never"},
+	} {
+		r := newSouthRig(t)
+		r.pass(r.cfg.Lease)
+		r.silent(north)
+		r.reports(only(func(m *said) { m.Resting = true }, north), append(c.free, north2)...)
+		r.hearIn(2, witness, &message.Report{Trust: lease.Vouched, End: r.log.end(), Holder: north2, BoundFor: r.cfg.Lease})
+		var stood any = "never"
+		for waited := time.Duration(0); waited <= headStart && stood == "never"; waited += RenewEvery {
+			if r.Tick(r.now); r.election.campaign != nil {
+				stood = waited
+			}
+			r.pass(RenewEvery)
+		}
+		r.want(name, stood, c.want)
+	}
+}
