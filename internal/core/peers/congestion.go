@@ -119,6 +119,10 @@ func (c *congestion) foundNarrow(now lease.Instant) {
 // only because it is idle, and a crowd is gathering for it. So that time does not count.
 func (v *View) judgeWidth(p *Peer, local Local) {
 	c, now := &p.congestion, v.now.Awake
+	// A crowd that has gathered for seconds would queue for minutes at a node that is short of CPU, ahead of the entries that end its wait.
+	if p.ShortOfCPU() && v.stranded.lasted(narrowFor, v.now.Mono) {
+		c.narrowAt = now
+	}
 	wasNarrow := c.narrowAt != 0 && now.Since(c.narrowAt) < longestNarrow
 	switch {
 	case !local.Ownerless:

@@ -251,3 +251,18 @@ func TestFramesFromBeforeABootDoNotMakeItsPathsNarrow(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdThatHasGatheredForSecondsGoesToAStarvedPeerInRounds(t *testing.T) {
+	w := newWorld(t)
+	rationed := func() []bool { return []bool{w.views[n1].Of(s1).Rationed(), w.views[n1].Of(n2).Rationed()} }
+	w.local[n1] = Local{Stranded: true}
+	w.starve(narrowFor-time.Second, s1)
+	w.want("in a failover", rationed(), "[false false]")
+	w.starve(2*time.Second, s1)
+	w.want("seconds later", rationed(), "[true false]")
+	clear(w.local)
+	w.starve(time.Second, s1)
+	w.want("once there is an owner", rationed(), "[true false]")
+	w.run(2 * settle)
+	w.want("once the peer is well", rationed(), "[false false]")
+}

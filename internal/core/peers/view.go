@@ -18,6 +18,7 @@ type View struct {
 	copies    copyTimer
 	settle    time.Duration
 	badUplink symptom
+	stranded  spell             // See Local.Stranded.
 	emptied   topology.Site     // A region that an operator wants to own nothing.
 	all       []*Peer           // In order of id. It only grows: a removed node just goes silent.
 	ids       []topology.NodeID // Theirs. A turn looks up hundreds, and these fit in a cache line.
@@ -98,7 +99,7 @@ type Facts struct {
 	Overdue bool
 	// LatelyCongested outlasts the queue. That is gone as soon as its senders hold back, and would return with all that they had held.
 	LatelyCongested bool
-	// CrowdWaits means that this node may be holding a crowd of bets, and that some path to the peer was narrow in the last minute.
+	// CrowdWaits means that this node may be holding a crowd of bets, and that some path to the peer was narrow in the last minute, or is presumed so.
 	CrowdWaits bool
 	// CatchUpRelayedAt is when the direct link to it last took catch-up that is relayed. Bulk may then hold seconds of that.
 	CatchUpRelayedAt lease.Instant
@@ -225,6 +226,7 @@ type Local struct {
 // Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers
 // whose path has changed.
 func (v *View) Tick(local Local) (rerouted []*Peer) {
+	v.stranded.note(local.Stranded, v.now.Mono)
 	v.own.Hears = nil
 	for _, p := range v.all {
 		if v.SilentFor(p) > SilentAfter {
