@@ -17,13 +17,7 @@ Much of what the tables below call queued already was [our own doing, and is men
 Which cells miss `stall` in the seed that CI plays is a matter of dice. Those whose only relay is behind a thin uplink did in 3 to 10 of 24 seeds, and [now do in none](../leaving-a-slow-region.md#no-detour-for-a-slow-node).
 Stalls beside a starved region had [two more causes, which are mended](an-idle-path-to-a-starved-node.md).
 
-Three misses joined the list with [the quicker leaving of a slow region](../leaving-a-slow-region.md), and are not traced. The seeds are too few to say whether that change made them likelier.
-
-| Cell | Miss | Seeds that missed before it | After it |
-| --- | --- | ---: | ---: |
-| `2+2+1/starved@north/dead@south` | `no-end` | 1 of 24 | 2 of 24 |
-| `2+2+3/thin@north:south/dead@witness` | `stall`, of 12.6 s | 2 of 12 | 4 of 12 |
-| `2+2+3/cut@north:south/wiped@north-1` | `moves`, with no wait over 370 ms | 0 of 12 | 1 of 12 |
+Three misses joined the list with [the quicker leaving of a slow region](../leaving-a-slow-region.md). They are [traced](#three-misses-traced), and two have left it again.
 
 ## Cause
 A full replica's log has no gaps, so it must fetch all that it missed through the same bottleneck. The limit is 10 s.
@@ -89,7 +83,7 @@ Three more causes showed in the cells with a one-way cut and a thin uplink, and 
 And an owner gave up for want of progress, although its replacement was far behind. `2+2+1/one-way-cut@north:south/uplink-thin@witness-1` then missed in none of 8 timings, and in 2 before.
 The two cells of `1+1+1/uplink-thin@north-1` with a cut between South and the witness missed in 1 of 10, and in 3 before.
 
-`2+2+1/starved@north/dead@south` takes no bet for over two minutes in about one seed of five. In the one that we traced, the new owner made 730 entries of the waiting bets at once, and its starved
+`2+2+1/starved@north/dead@south` takes no bet for over two minutes in a few seeds of a hundred, and [once did in more](#three-misses-traced). In one that we traced, the new owner made 730 entries of the waiting bets at once, and its starved
 neighbour, which every majority needs, acknowledged none. [Its test had passed by its seed alone](../simulation.md#tests-that-passed-by-their-dice).
 
 With North dead, 48 shards of 2+2+3 at four bets a second each fill a link of 700 kbit/s to the witness site, and some shard waits for 10 to 25 s. Before each entry held a hash, that was so in
@@ -137,3 +131,37 @@ A boot now waits for a packet before it speaks, which shifted the timing of ever
 | `2+2+1/thin@north:south/uplink-cut@witness-1` | 10.6 s | 1 of 72 | 3 of 72 |
 
 [Two remedies](../an-order-of-boots.md) failed. A third mended the last cell, but broke `TestAnOwnerIsElectedOverALateLink`.
+
+## Three misses, traced
+Each cell was played in 96 timings (`--seed 0` to `95`). These are the timings that missed.
+
+| Cell | Miss | `f1015449` | `afabfe13` | With its remedy | |
+| --- | --- | ---: | ---: | ---: | --- |
+| `2+2+3/cut@north:south/wiped@north-1` | `moves` | 0 | 3 | 0 | A regression, mended |
+| `2+2+1/starved@north/dead@south` | `no-end` | 6 | 11 | 3 | Older. One cause is mended |
+| `2+2+3/thin@north:south/dead@witness` | `stall` | 16 | 14 | 8 | Older. The remedy was not kept |
+
+**The third move.** A replica that a voter's report showed to have stood was left out of the poll, so that [a waking owner](../changes-of-owner.md#a-starved-owner) would not count on its vote. That also ended its head start.
+With the regions cut, south-1 heard from a witness 1 ms before north-2's request came round by another. It stood at once, in a later epoch, and deposed the winner.
+Such a candidate now stays in the poll, promised to itself: `TestACandidateThatIsKnownOnlyFromItsVoterKeepsItsHeadStart`.
+
+**The stall without end.** Both nodes of North were caught up by the witness, so the path between them had been idle, and looked wide. When north-1 won a shard, north-2 forwarded its waiting bets three times: 1,262 in all, to a node that takes in 15 a second.
+north-2 then won the other shard, and its first append waited 86 s behind them. Now, once some shard has had no sound owner for 5 s, bets go to a node that is short of CPU in rounds: `TestACrowdThatHasGatheredForSecondsGoesToAStarvedPeerInRounds`.
+No ordinary failover lasts that long. The cost is that other shards' bets go to such a node in rounds too, which has not been measured on real processes.
+
+We first counted those seconds by `Time.Awake`, which leaves out a starved node's stalls. That left 3 timings, and in one of them 2,354 bets went in one frame before the rule began.
+In another, 270 were passed on in the first second after South died. In the third, the shard that went on first filled the path with new bets, and the other's catch-up got 2 entries a second. Those two causes stay.
+
+**The stall of 12.6 s.** The regions had gone round their thin link by way of the witnesses. When those died, north-1 reached south-1 by way of its neighbour, over the same thin link. Only a return to the direct link remembers that it is thin.
+So 22 waiting bets were forwarded again in one frame, which took 6.5 s. Without the witnesses a majority needs all four other voters, and the log to south-1 waited behind that frame and a dozen smaller ones.
+
+| Remedy, for a path that leaves the third site for a relay beside a link that is known to be thin | Timings that miss | Median stall |
+| --- | ---: | ---: |
+| None | 14 | 6.6 s |
+| Presume it narrow | 10 | 6.6 s |
+| Presume it congested, and send it no old frames, as for the direct link | 8 | 6.0 s |
+| The same, by what is known of any link to that site | 8 | 6.0 s |
+
+The first two each mend the timing that CI plays, but then `2+2+1/thin@north:south/wiped@witness-1` misses its `wait` in that timing. It does so in 3 of 32 timings without them, and in 4 with either.
+In the one that we traced, the wiped witness was not vouched for until the thin link had carried the owner's tail, at one entry a second, which took 19 s. To keep the remedy would have swapped one listed miss for another.
+With the first remedy, each of the ten stalls that were left had a frame of 6 to 24 bets on the thin link within a few seconds of the fault. Most of those were relayed. Some came from a new owner that had never loaded that link.

@@ -93,7 +93,7 @@ func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
 	}
 }
 
-// In about one seed of five, a new owner makes an entry of each waiting bet before it knows that its neighbour is starved.
+// In a few seeds, the shard that goes on first fills the path between the starved nodes, or a crowd does in the first second.
 func TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes some seconds")
