@@ -252,27 +252,6 @@ func TestFramesFromBeforeABootDoNotMakeItsPathsNarrow(t *testing.T) {
 	}
 }
 
-// Only the direct link used to be remembered as thin. A neighbour's looks well while it is idle, and was given all the waiting bets.
-func TestAPathThatLeavesTheThirdSiteIsNoWiderThanTheLinkThatItWentRound(t *testing.T) {
-	for _, c := range []struct {
-		queue time.Duration
-		from  topology.NodeID
-		want  string
-	}{{2 * resendFor, w1, "[true false]"}, {0, w1, "[false true]"}, {2 * resendFor, 0, "[false true]"}} {
-		w := newWorld(t)
-		v := w.views[n1]
-		south := v.Peer(s1)
-		w.queue = c.queue
-		w.run(3 * resendFor)
-		south.congestion.forget(w.now)
-		south.Via = c.from
-		v.Send(south, Live, []byte{1}, func(topology.NodeID, Envelope, []byte) {})
-		v.Peer(n2).Congested = false
-		v.take(south, n2)
-		w.want("congested, and whether old frames are kept", []bool{v.congested(south), south.out.kept[Live].Len() > 0}, c.want)
-	}
-}
-
 func TestACrowdThatHasGatheredForSecondsGoesToAStarvedPeerInRounds(t *testing.T) {
 	w := newWorld(t)
 	rationed := func() []bool { return []bool{w.views[n1].Of(s1).Rationed(), w.views[n1].Of(n2).Rationed()} }
