@@ -138,7 +138,7 @@ Each cell was played in 96 timings (`--seed 0` to `95`). These are the timings t
 | Cell | Miss | `f1015449` | `afabfe13` | With its remedy | |
 | --- | --- | ---: | ---: | ---: | --- |
 | `2+2+3/cut@north:south/wiped@north-1` | `moves` | 0 | 3 | 0 | A regression, mended |
-| `2+2+1/starved@north/dead@south` | `no-end` | 6 | 11 | 3 | Older. One cause is mended |
+| `2+2+1/starved@north/dead@south` | `no-end` | 6 | 11 | 2 | Older. One cause is mended |
 | `2+2+3/thin@north:south/dead@witness` | `stall` | 16 | 14 | 8 | Older. The remedy was not kept |
 
 **The third move.** A replica that a voter's report showed to have stood was left out of the poll, so that [a waking owner](../changes-of-owner.md#a-starved-owner) would not count on its vote. That also ended its head start.
@@ -163,5 +163,5 @@ So 22 waiting bets were forwarded again in one frame, which took 6.5 s. Without 
 | The same, by what is known of any link to that site | 8 | 6.0 s |
 
 The first two each mend the timing that CI plays, but then `2+2+1/thin@north:south/wiped@witness-1` misses its `wait` in that timing. It does so in 3 of 32 timings without them, and in 4 with either.
-In the one that we traced, the wiped witness was not vouched for until the thin link had carried the owner's tail, at one entry a second, which took 19 s. To keep the remedy would have swapped one listed miss for another.
+In the one that we traced, the wiped witness was not vouched for until the thin link had carried the owner's tail, at one entry a second, which took 19 s. To keep the remedy would have swapped one listed miss for another. Its code and test are in `442c8d95`.
 With the first remedy, each of the ten stalls that were left had a frame of 6 to 24 bets on the thin link within a few seconds of the fault. Most of those were relayed. Some came from a new owner that had never loaded that link.
