@@ -25,6 +25,7 @@ CI plays only three of its plans, so nothing had shown these.
 | `tokens`, `rival-operators` | They could not finish | The revocation of an operator's token now exits 1 while the nodes have its hash. They expect that, and that the token is gone |
 | `thin-index`, three times | `restart-needs-no-store` | It went by the exit of `status`, which fails while no store is in reach. It now has every market accept a bet |
 | `upgrade` | It could not start | It gave `f1015449` a flag that only later builds have |
+| `limits-salvaged`, three times | `shortfalls-are-named` | It took the rebuilt entry of a reversal that had survived for an undone request, which `books check` must name. It now leaves out just those |
 | `the-line`, three times, as it was being written | `the-line-keeps-order` | See below |
 
 Our first model of suspensions let a reopen name a version from during a halt, as `docs/api.md` seemed to allow. The node rejects that, as `docs/trading.md` says. The first page now does too.
@@ -38,7 +39,7 @@ One more run, of `health`, could not finish because we had given it a copy of th
 
 ## What it found
 
-- **[A node whose add failed passes for a member](bugs/a-failed-add-passes-for-a-member.md).** The false warnings are mended. Two plans still fail for the rest.
+- **[A node whose add failed passes for a member](bugs/a-failed-add-passes-for-a-member.md).** The false warnings are mended. Three plans failed for the rest.
 - **With every site 600 ms from the others,** seed 3700968341 [kept a key in doubt for 12 s](bugs/a-region-change-waits-for-a-late-link.md), and `status` was not well a minute later, in two runs of two.
 - **Seed 600968345 stopped for about 75 s** after two power cuts, until its client gave up. Its 13 nodes, client and relay had two cores, which four more clusters were using too. The relay answered up to 2 s late, and reset the nodes' connections. No node exited.
   The ledgers were not read, so that run's answers are unchecked. We did not trace it further. It passed three more times, twice on four cores and once on two.

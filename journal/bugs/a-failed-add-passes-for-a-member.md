@@ -13,7 +13,7 @@ The survey takes any node that has the generation for a member which an old list
 In part. A node that the list lacks, and that has no replica, no longer counts in the state of any link. So the false warnings are gone.
 
 It is still among the members. To leave it out would change whom `recover` and `salvage` ask, and a node that reports no replica may only have lost its registry. We left that alone.
-The outside check waits for every listed node to be heard, so those two plans still fail whenever their add does.
+The outside check waits for every listed node to be heard, so a plan fails whenever its add does, as did seed 3779302618 too.
 
 ## Test
 `TestANodeWhoseAddFailedChangesNoLinksState`. `TestANodeWhoseAddFailedIsNoMember` is expected to fail.

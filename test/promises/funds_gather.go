@@ -134,7 +134,8 @@ func judgeBooksCheck(b *Books, printed string, passed bool, expect expecter) {
 	onHold := !b.Began.IsZero() && !b.Resent
 	for account, a := range b.Accounts {
 		for _, e := range a.Entries {
-			if undone := e.Rebuilt && (e.Kind == refund || e.Kind == reversal); undone && onHold {
+			ownHalf := e.Kind == reversal && e.RecordKind == kindReversal // It completes a payout's reversal, and undoes no request.
+			if undone := e.Rebuilt && (e.Kind == refund || e.Kind == reversal) && !ownHalf; undone && onHold {
 				expect("shortfalls-are-named", strings.Contains(printed, e.RequestId+" of "+account+" on "+e.Market), "books check does not name {%v}", e)
 			}
 		}
