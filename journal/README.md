@@ -158,6 +158,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Where the time goes](where-the-time-goes.md) on the big day, phase by phase.
 - [The line](the-line.md): where an excess waits, and what it replaced.
 - [A line that fed itself](a-line-that-fed-itself.md): why only a flood is held tight, and what a long line multiplied.
+- [Attacking the refusals](attacking-the-refusals.md): no answer was wrong, but a client with too many single calls open never hears another.
 - [Places and turns](places-and-turns.md): what meters bulk changes.
 - [The timer wheel and the protobuf shortcut](timer-wheel-and-protobuf-shortcut.md) gained nothing that a user would notice, and are gone.
 - [Speed on separate machines](speed-on-separate-machines.md), [the release's runs](the-release-figures.md), [its manual's figures](the-figures-of-2920495c.md), and [earlier figures](earlier-figures.md).
