@@ -60,6 +60,7 @@ The verdicts are model-labelled, by a model that wrote none of these changes. It
 | `test/promises`: an operator's token, and a restart with no store | `15206b70`, `47b414d5` | `token revoke` must fail while a node has the hash. Bets replace `status` | Stricter: the token must be refused, and every market must take a bet |
 | `test/promises`: `the-line-keeps-order` | `15206b70` | New. A bet may be passed by less than 400 ms | Looser than strict order, which holds only within the line |
 | `test/promises`: midnights | `47b414d5` | The fault now spans midnight, and may freeze the clocks. No round goes without one | Stricter |
+| `test/promises`: what `books check` must name | `4818c51a` | Not the rebuilt entry of a payout's reversal that survived | Acceptable. That entry undoes no request, and all that do must still be named |
 | The rolling upgrade | `ef189a56` | It reads the protocol in force, and not any node's | Stricter |
 | `TestANodeWhoseAddFailedChangesNoLinksState` | `a02df9ad`, `2d08b2bb` | Renamed, with a second case | Stricter |
 | A test of a thin link at a relay | `442c8d95`, `06a0be78` | It came and went with a change that was taken back | Its miss is the listed stall above |
@@ -67,10 +68,13 @@ The verdicts are model-labelled, by a model that wrote none of these changes. It
 
 ## Tests that could fail by chance
 
-All ran on two cores, beside other tests or the fuzzer, and without the race detector.
+All ran on two cores, beside other tests or the fuzzer. Only the audit's had the race detector.
 
 `TestOneURLIsEnoughToFindEveryNode` failed 15 runs of 500. The test was right. `Warm` asked a contact point for both regions' routes at once, and the first answer closed that contact point,
 and so ended the other question. `Warm` now asks again, and the test failed none of 600. `TestWarmLearnsBothRegionsRoutesThoughItsContactPointIsClosed` failed 19 runs of 20 without that.
+
+`TestADebitThatIsStillOpenIsWaitedFor` failed in CI, and then in 7 runs of 633. Its fake nodes had no `/healthz`, so one slow answer made the SDK probe a node and give it up for good.
+Each read then took 2 s, and the audit's 5 s ran out. The fakes now answer probes, and it failed none of 1,989.
 
 Fifteen packages whose tests use goroutines and clocks then ran 6 to 100 times each, with `-short`, and none failed. `test/sdk` ran 40 times.
 

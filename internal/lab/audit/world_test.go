@@ -157,6 +157,7 @@ func (w *world) serve(t *testing.T, name string) client.Node {
 	mux.Handle(homewardv1connect.NewAccountServiceHandler(n))
 	mux.Handle(homewardv1connect.NewFeedServiceHandler(n))
 	mux.Handle(homewardv1connect.NewAccessServiceHandler(n))
+	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {}) // The SDK probes a node that is slow, and gives up one that fails.
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
