@@ -15,6 +15,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [The busiest shard bears an overload](the-busiest-shard-bears-an-overload.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
+- [A shard's return waits while another shard has no owner](a-return-waits-for-another-shards-owner.md)
 - [On busy machines, the limits on time are missed](busy-machines-miss-the-limits.md)
 - [A region that turns slow costs more than one that dies](stepping-aside-is-slower-than-dying.md)
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
