@@ -406,6 +406,23 @@ A seed that catches a bug is luck: "Judge deadlines by any clock" fell to seed 1
 Collecting garbage at 400% and replaying 4 seeds of the 20 took the simulator's to 130–150 s; we did not time the two apart. Six slow tests and 50 more seeds are left to `make test-long`.
 On two cores of a busy machine, with everything compiled, it then took 231 s, and `ccb1f64` took 256 s. Each was run once.
 
+## The last searches, with protocol 14
+Each search drew its seeds from the clock, in runs of 1,000. The core is the same in the first three builds, and the same in the last two.
+
+| Build | Fresh seeds | Failed |
+| --- | ---: | --- |
+| `afabfe13` | 8,335 | 17995835340230: [`status` blamed the links](bugs/status-blames-links-for-a-missing-address.md). Mended |
+| `47b414d5` | 5,000 | None |
+| `748914c9` | 4,000 | None |
+| `1d40bb76` | 6,000 | 17995859065235: [a shard came home 71 ms late](bugs/a-return-waits-for-another-shards-owner.md). Open |
+| `90fadcd9` | 2,000 | None |
+
+That is 25,335, where we had wanted 100,000: the machine was busy. An earlier failure, 17995800001458, was [the referee's](bugs/an-operator-is-asked-for-too-soon.md).
+
+**All 269 planted bugs are caught** at `774559df`: 129 by seeds, none later than seed 207, and 140 by the tests that they name. No pattern was stale. That took 32 minutes on six busy cores, in three parts at once.
+A run at `afabfe13` was ended when the referee changed, and had missed none of its first 16.
+After the core's last change, at `1d40bb76`, we planted only the 64 that name a test of the simulator, of `replica` or of `peers`. All were caught.
+
 ## What it does not cover
 - The gateway, the feed, and real connections, goroutines and timers.
 - Two background tasks at the same moment, or a turn in the middle of one.
