@@ -407,7 +407,7 @@ Collecting garbage at 400% and replaying 4 seeds of the 20 took the simulator's 
 On two cores of a busy machine, with everything compiled, it then took 231 s, and `ccb1f64` took 256 s. Each was run once.
 
 ## The last searches, with protocol 14
-Each search drew its seeds from the clock, in runs of 1,000. The core is the same in the first three builds, and the same in the last two.
+Each search drew its seeds from the clock, in runs of 1,000. The last two builds have the final core.
 
 | Build | Fresh seeds | Failed |
 | --- | ---: | --- |
