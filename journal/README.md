@@ -95,7 +95,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [An attack on rebuilds and volumes](attacking-rebuilds.md), with the source. No answer was wrong; three stalls were found and mended.
 - [An attack on the archive](attacking-the-archive.md). No restore was wrong; three faults were mended. A salvage has since learnt to read the stores.
 - [A fifth](fifth-check.md), of releases, payouts, volumes and rebuilds. No answer was wrong; an old page costs four times the CPU.
-- [A sixth](sixth-check.md), of limits, reversals and the line. No answer was wrong; five of its own rules had fallen behind the pages.
+- [A sixth](sixth-check.md), of limits, reversals and the line. No answer was wrong; several of its own rules had fallen behind the pages.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [A second new operator](a-second-new-operator.md) bet 64 for `0100`, and backed up to S3 without leaving the machine.
 - [A third](a-third-new-operator.md) took one cluster through every task, and `status` then vouched for too much.

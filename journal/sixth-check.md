@@ -4,6 +4,26 @@ The checker had written none of the changes since `f1015449`. It listed what the
 
 **No answer was wrong, and no acknowledged record was lost.** The machine was shared and very busy, and most runs had two to four cores. So every time here is rough.
 
+## Every run
+
+| Build | Plans | Runs | Passed | Missed | Starved | The check was wrong |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| `afabfe13` | Every scenario but three, 28 fresh seeds, and repeats | 161 | 139 | 6 | 1 | 15 |
+| `a02df9ad` | Two of those three, 12 fresh seeds, three plans that had failed, and 36 runs of funds and limits | 53 | 46 | 4 | 0 | 3 |
+| `90fadcd9` | `-scenarios short`, 12 fresh seeds, and six more runs | 73 | 69 | 3 | 1 | 0 |
+
+The third scenario is `peak`, which needs twelve cores. The table leaves out planted errors, and 27 runs that compared builds on a thin link.
+
+| Build | Seeds |
+| --- | --- |
+| `afabfe13` | 781280554 to 59, 2781280554 to 56, 3881280554 to 56; 600968339 to 46, 2600968339 to 42, 3700968339 to 42 |
+| `a02df9ad` | 679302618 to 23, 2679302618 to 20, 3779302618 to 20 |
+| `90fadcd9` | 885466104 to 09, 2885466104 to 06, 3985466104 to 06 |
+
+[The results](../test/promises/PROMISES.md#the-results) name each run that missed or was starved. On `90fadcd9` CI was running on the same cores.
+
+In `the-line` on `90fadcd9`, with four cores, the flood's slowest answers took 2.6 and 2.9 s. Stops took at most 316 ms, and another token's bets 292. With two cores the client could not fill the line, so that run shows little.
+
 ## What is new in the check
 
 | Plan | Tries |
@@ -39,7 +59,7 @@ One more run, of `health`, could not finish because we had given it a copy of th
 
 ## What it found
 
-- **[A node whose add failed passes for a member](bugs/a-failed-add-passes-for-a-member.md).** The false warnings are mended. Three plans failed for the rest.
+- **[A node whose add failed passes for a member](bugs/a-failed-add-passes-for-a-member.md).** The false warnings are mended. Four plans failed for the rest, in six runs.
 - **With every site 600 ms from the others,** seed 3700968341 [kept a key in doubt for 12 s](bugs/a-region-change-waits-for-a-late-link.md), and `status` was not well a minute later, in two runs of two.
 - **Seed 600968345 stopped for about 75 s** after two power cuts, until its client gave up. Its 13 nodes, client and relay had two cores, which four more clusters were using too. The relay answered up to 2 s late, and reset the nodes' connections. No node exited.
   The ledgers were not read, so that run's answers are unchecked. We did not trace it further. It passed three more times, twice on four cores and once on two.

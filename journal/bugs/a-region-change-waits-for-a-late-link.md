@@ -29,7 +29,7 @@ A chosen node also believes a neighbour that has been well since, and then finds
 
 Seed 3305930837 of the outside check may be the same, which we did not confirm. In 2+2+3, with the regions 600 ms apart and the witness 150 ms from each, no shard had every copy a minute after the last of 16 faults, in two runs of two.
 There was no load by then, and yet nodes of South still went round their links to the witness. Six short plans with a few such faults each became whole, as did power cuts in the simulator. So no test but that seed shows it.
-Seed 3700968341, with every site 600 ms from the others, did the same in two runs of two. It also kept a key in doubt for 12.1 and 11.8 s, after North had come back with old disks while the witness was paused. We did not trace that.
+Seed 3700968341, with every site 600 ms from the others, did the same in two runs of two. It also kept a key in doubt for 12.1 and 11.8 s, after North had come back with old disks while the witness was paused. Seed 3985466105, with `stand_in_after = "never"`, kept one for 12.0 s after North came back. We traced neither.
 
 ## Test
 `TestARegionReturnsAlthoughItsShardsFailOverMeanwhile`, `TestARegionReturnsOverALongPathInEverySeed`, `TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites` and `TestAFarRegionKeepsTheShardsOfOneThatIsEmptiedUntilItHasReasonNotTo`.
