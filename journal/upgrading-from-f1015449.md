@@ -2,7 +2,7 @@
 
 2027-01-10. This stands. The runs were made and judged by a model that had written none of the changes.
 
-- **The number:** in five upgrades of a real `f1015449` cluster under a funded load, no record was lost and no answer was wrong. Every audit by the new build passed, and the books balanced.
+- **The number:** in nine upgrades of a real `f1015449` cluster under a funded load, no record was lost and no answer was wrong. Every audit by the new build passed, and the books balanced.
 - **Found:** [an old export outlived the migration of its schema](bugs/an-older-export-outlives-the-migration.md), a test checked less than it seemed to, and the changelog lacked four warnings.
 - **Not shown:** any speed. Everything shared four cores of a busy machine, with no delay between the regions.
 
@@ -26,6 +26,12 @@
 | 3 | `afabfe13` | All but one witness node, and then back to `f1015449`, and then all | Held. New features were refused meanwhile. The old build read the disks, the backup and the export that the new one had added to |
 | 4 | `a1ce4cd9` | 2+2+1. For 90 s a node or a region is killed, stopped, paused or wiped, and returns with either build. Then one node is put back just before the protocol rises, and North is killed just after | Held. The longest of the SDKs' 13,195 writes took 0.65 s |
 | 5 | `47b414d5` | 2+2+1 with TLS and no archive, at 4,000 bets a second, with 260,000 accounts. Every node is killed six times, and four times the mix of builds changes. Two machines go back to snapshots from before, old program and all | The audit passed, and the books balanced. Both machines were refused, and caught up once upgraded. This run had no readers or restores |
+| 6 | `90fadcd9` | As run 1, in 53 s | Held, with 149,283 records. The SDKs' longest wait, 2.5 s, came before the upgrade began |
+| 7 | `90fadcd9` | As run 2, but North is killed only once protocol 14 is in force | Held, with 238,875 records. The SDKs waited up to 3.9 s, and a wiped North took 27 s to have every copy |
+| 8 | `90fadcd9` | As run 3 | Held, with 244,201 records. The SDKs waited up to 0.84 s |
+| 9 | `90fadcd9` | As run 4, with another seed | Held, with 243,557 records. The SDKs waited up to 1.1 s |
+
+Most runs shared their cores with one or two others. In runs 4 and 9 the old node came back before the protocol rose, so neither met the other side of that race.
 
 | Smaller runs | Result |
 | --- | --- |
@@ -41,7 +47,7 @@ The changelog now warns of each.
 
 | Program | Does |
 | --- | --- |
-| `audit` | Calls an excluded customer's rejected deposit a broken promise, in every run above that ran it |
+| `audit` | Calls an excluded customer's rejected deposit a broken promise |
 | `books check` | Exits 1 for a debt that a reversal left |
 | `backup --verify` | Calls a backup damaged that was taken after the limits and reversals. The old `backup` still adds to it soundly |
 | `export` | Writes new kinds as numbers, and without their new fields. The migration in PostgreSQL names the kinds and mends the sums, but cannot bring the fields back |
@@ -52,4 +58,5 @@ The changelog now warns of each.
 ## A first day
 A new user without root, with an empty home and a fresh clone, ran the commands of the pages as they stand. Go, Node.js and the Java SDK's Debian packages were installed already. The git URL was `file://`.
 
-At `ef189a56` all of these worked: `make demo`, in 88 s with its downloads; the first bet; `make release`; the first bet from the tarball, with no Go on the path; `go install` from git; and each SDK from git, up to its accepted bet.
+At `ef189a56`, and again at `8b40c2fc`, all of these worked: `make demo`, in 88 and 89 s with its downloads; the first bet; `make release`; the first bet from the tarball, with no Go on the path; `go install` from git; and each SDK from git, up to its accepted bet.
+It did not run `make test`, install the Debian package, or load the image.
