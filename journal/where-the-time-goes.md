@@ -1,6 +1,59 @@
 # Where the time goes
 
-2027-01-10. **On a quiet host the big day's p99.9 is 0.5 to 0.7 s, where it was 2.5. With up to one core stolen it is 1.8 to 2.3 s. It still misses its limits, and the hot market's loop is still why.**
+2027-01-10. **The plain big day is near its limits on a quiet host, and the funded one is far beyond what this machine can carry.** The newest runs come first.
+
+## The last runs
+`homeward drill big-day --strict` at `90fadcd9`, plain and then with `--funded --accounts 16000000`, three times in turn. Each was audited, and no answer was wrong. [The columns and the least](#method) are as below.
+
+| Run | p50 | p99.9 | Worst calm 10 s | With a burst or rebuild | First loss | In a burst | Slowest close | Longest, s | µs a bet | Rejected | Undecided at the end |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Plain, void: 1 to 2 cores stolen | 118 | 3,727 | 564 | 4,096 | 405 | 4,065 | 516 | 5.3 | 110 | 6.2% | 0 |
+| Plain | 103 | 708 | 205 | 236 | 396 | 900 | 448 | 1.2 | 102 | 0.5% | 0 |
+| Plain | 103 | 589 | 190 | 291 | 386 | 793 | 472 | 1.1 | 100 | 0.4% | 0 |
+| Funded, void | 1,878 | 81,527 | 34,800 | 46,760 | 17,039 | 86,245 | 692 | 86.9 | 182 | 39% | 271,087 |
+| Funded, void | 1,140 | 72,745 | 32,670 | 33,473 | 81,330 | 81,199 | 521 | 84.9 | 167 | 39% | 0 |
+| Funded, void: up to 2 stolen | 15,868 | 104,792 | 37,814 | 59,507 | 112,001 | 108,724 | 769 | 123.1 | 233 | 45% | 3,792,024 |
+
+In the two quiet plain runs, markets that stayed had a p99 of 258 and 256 ms at the first loss, and of 392 and 337 at the second. Their limit is 250.
+
+### The funded day
+This is its first run. The least wait is 71 ms, and 288 around a loss. The waits are of the answers in a phase: p50 of its middle second, and the others of its worst. Loops are the middle node's and the busiest's.
+
+| Phase, s | Decided, thousands a second | p50 | p99 | p99.9 | Open at its end, thousands | Nodes, cores | Load and relay | Idle | Loops, % | Refused, thousands a second |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Calm, 4 to 20 | 100 | 218 | 527 | 578 | 27 | 19.6 | 5.0 | 7 | 87, 95 | 0 |
+| Burst, 20 to 26 | 126 | 447 | 4,530 | 5,157 | 663 | 19.2 | 6.8 | 6 | 92, 96 | 75 |
+| 26 to 32 | 130 | 861 | 11,092 | 11,207 | 456 | 19.8 | 6.0 | 6 | 93, 97 | 22 |
+| North is down, 36 to 42 | 131 | 1,414 | 17,039 | 17,105 | 78 | 11.6 | 4.0 | 15 | 93, 98 | 1 |
+| It catches up, 42 to 50 | 77 | 353 | 5,362 | 6,087 | 270 | 20.1 | 5.0 | 3 | 95, 98 | 20 |
+| Burst, 50 to 56 | 87 | 582 | 11,952 | 12,165 | 1,125 | 18.9 | 8.2 | 4 | 91, 96 | 117 |
+| 66 to 80 | 92 | 4,280 | 33,128 | 33,489 | 776 | 19.4 | 6.9 | 5 | 89, 95 | 49 |
+| South is wiped in a burst, 80 to 86 | 90 | 871 | 38,339 | 38,502 | 1,120 | 16.2 | 7.3 | 11 | 94, 96 | 59 |
+| It rebuilds, 94 to 110 | 84 | 2,181 | 58,950 | 66,290 | 693 | 17.0 | 6.7 | 8 | 88, 96 | 32 |
+| Burst, 110 to 116 | 92 | 3,795 | 64,422 | 71,762 | 1,168 | 17.2 | 8.1 | 6 | 92, 96 | 68 |
+
+**The machine was busy, and every loop with it.** In a shorter run, a second of a loop behind the backlog went so: serving replicas 398 ms, asking for debits 211, taking frames in 144, collecting 74, sending and waiting for its aide 69, and resting 81.
+The last were last because they were refused, or kept back by their clients, until the load ended. The first backlog was nearly gone when North returned. From then on fewer were decided than the calm brings, and we did not trace how much of that is catching up.
+At the calm's 196 µs a bet, a burst would need 49 cores for the nodes alone. [What we tried](asking-back.md), and [what is left](bugs/a-funded-backlog-is-not-worked-off.md).
+
+### The peak, beside `f1015449` and PostgreSQL
+`8b40c2fc` took turns with the nodes of `f1015449`, under the same load. Each cell is p50, p99.9 and µs of CPU. Every audit passed.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 3+3+1 | 42.8, 56.7, 60.8 | 42.7, 52.7, 57.0 | 42.3, 54.4, 59.0 |
+| `f1015449` | 42.1, 65.9, 69.1 | 41.9, 55.0, 62.8 | 42.1, 56.1, 66.9 |
+| 2+2+1, one copy a region | 41.8, 50.8, 33.4 | 41.4, 51.3, 28.2 | 42.0, 53.3, 34.4 |
+| `f1015449` | 41.6, 55.6, 34.6 | 41.5, 53.9, 32.6 | 41.6, 228.9, 32.7 |
+| PostgreSQL | 89.4, 161.2, 26.2 | 90.7, 164.0, 27.7 | 94.4, 173.6, 30.3 |
+| Funded, with deadlines | 98.8, 142.5, 108.9 | 103.9, 154.1, 132.3 (void) | 102.3, 153.0, 123.5 |
+| `f1015449` | 126.8, 221.6, 145.4 (void) | 126.3, 234.1, 144.2 | 126.1, 206.7, 144.2 |
+| Plain, with deadlines | 76.4, 91.2, 55.9 | 59.3, 91.4, 58.9 | 76.9, 92.4, 65.0 |
+| `region-loss`: p99.9 around it, and p99 of those that stay | 321, 177 | 317, 179 | 319, 178 |
+| The same, funded | 408, 249.7 | 442, 252 (void) | 412, 245 |
+
+## Earlier that day
+**On a quiet host the big day's p99.9 is 0.5 to 0.7 s, where it was 2.5. With up to one core stolen it is 1.8 to 2.3 s. It still misses its limits, and the hot market's loop is still why.**
 That loop has about a tenth to spare in a burst. Whatever takes more, be it a rebuild, a failover's backlog or the VM's host, makes a line.
 
 ## Every run
