@@ -32,6 +32,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
+- [A replaced founder that comes back empty asks for a needless recovery](a-replaced-founder-asks-for-a-recovery.md)
 
 ## Limits
 These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-fault-model), and each page argues why.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -25,5 +26,54 @@ func TestFoundersThatReturnEmptyAskForNoRecoveryBesideAnOwner(t *testing.T) {
 			}
 		}
 	}
+	s.play("rest")
+}
+
+// replacedFounderReturnsEmpty restarts every node once north-2 has taken north-1's seat, and north-1 has lost its disk.
+// South has either seen that swap, or been down since before it.
+func replacedFounderReturnsEmpty(t *testing.T, southIsAway bool) *story {
+	s := &story{T: t, lease: 800 * ms}
+	s.play("cluster 1+1+1 \n bet kept at north-1")
+	if southIsAway {
+		s.play("crash south-1")
+	}
+	s.play("run 2s \n swap north-1 \n run 4s \n crash all \n wipe north-1 \n start north-1,north-2,south-1,witness-1")
+	return s
+}
+
+// adviceToRecover runs until north-1 asks for a recovery, and returns its words. They are empty if it does not within 3 s.
+func (s *story) adviceToRecover() string {
+	for end := s.c.now + 3*time.Second; s.c.now < end; s.c.runFor(20 * ms) {
+		if waiting := statusOf(s.nodes("north-1")[0]).Waiting; strings.Contains(waiting, "homeward recover") {
+			return waiting
+		}
+	}
+	return ""
+}
+
+func requireNoAdviceToRecover(s *story) {
+	advice := s.adviceToRecover()
+	s.requireKept("south-1")
+	s.play("rest")
+	if advice != "" {
+		s.Errorf("the shard needed no operator, and yet north-1 said: %s", advice)
+	}
+}
+
+func TestAnEmptyFounderAsksForNoRecoveryIfARegionKnowsOfItsSuccessor(t *testing.T) {
+	requireNoAdviceToRecover(replacedFounderReturnsEmpty(t, false))
+}
+
+func TestAnEmptyFounderAsksForNoRecoveryIfOnlyTheWitnessKnowsOfItsSuccessor(t *testing.T) {
+	if knownissue.StillFails(t, "a-replaced-founder-asks-for-a-recovery", "the shard needed no operator") {
+		return
+	}
+	requireNoAdviceToRecover(replacedFounderReturnsEmpty(t, true))
+}
+
+func TestARecoveryWithoutAReplacedFounderLosesNothing(t *testing.T) {
+	s := replacedFounderReturnsEmpty(t, true)
+	s.play("run 300ms \n recover without north-1")
+	s.requireKept("south-1")
 	s.play("rest")
 }
