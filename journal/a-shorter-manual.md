@@ -3,7 +3,7 @@
 It stands, and it misses its goal.
 
 - **Decision:** say each fact once, and stop cutting where the next cut would lose one.
-- **The number:** 61,200 words became 42,300, before `performance.md` was rewritten. The goal was 40,000.
+- **The number:** 61,200 words became 42,300, and 42,600 with the newest figures and known issues. The goal was 40,000.
 - **Price:** more facts are a link or a `--help` away, and the runbooks lean on other pages.
 
 ## The count

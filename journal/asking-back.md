@@ -46,6 +46,21 @@ We take it that the idle cores are the second threads of busy ones. On machines 
 
 In the line's model, a burst of 2.5 times the capacity costs 340,000 refusals, where it cost 1,210,000. [An attack](attacking-the-refusals.md) found that no other token or market inherits the wait.
 
+## In the overload drills
+`drill overload --cores 4 --markets 20000 --fault-at 2s --outage 5s --duration 13s` took turns on `47b414d5` and `19d09feb`. Every audit passed. Its surge sends nothing again, so the rule should change little there.
+
+| | Before | After |
+| --- | --- | --- |
+| At 1.2 times: capacity, thousands a second | 305 (void), 499, 446 | 423, 384, 460 |
+| Decided | 305, 403, 358 | 370, 362, 415 |
+| Refused, thousands | 184, 742, 652 | 419, 236, 400 |
+| The longest wait, s; changes of owner | 3.3, 3.9, 3.7; 4, 0, 0 | 2.9, 2.2, 3.8; 0, 0, 0 |
+| At 10 times, all void: capacity | 401, 423, 476 | 449, 431, 477 |
+| Decided | 190, 255, 227 | 274, 287, 235 |
+| The longest wait, s; changes of owner | 8.5, 8.9, **12.2**; 4, 0, 3 | **10.7**, **10.8**, 8.3; 0, 4, 2 |
+
+A wait of over 10 s fails the drill. Ten times is here 4 to 4.8 million writes a second for four cores, which then spend much of their time on refusing.
+
 ## What stands in the way
 The profile is flat. Of the nodes' CPU behind a backlog, the loop and its workers take 36%, HTTP/2 13%, old keys 7%, the index 7% and the collector 4%. No single function but the system call has 4%.
 A refused call still loses its place, so the longest wait is as long as the backlog lasts. And [bets that can only be rejected are still debited](bugs/a-funded-backlog-is-not-worked-off.md).

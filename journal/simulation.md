@@ -415,9 +415,9 @@ Each search drew its seeds from the clock, in runs of 1,000. The last two builds
 | `47b414d5` | 5,000 | None |
 | `748914c9` | 4,000 | None |
 | `1d40bb76` | 6,000 | 17995859065235: [a shard came home 71 ms late](bugs/a-return-waits-for-another-shards-owner.md). Open |
-| `90fadcd9` | 2,000 | None |
+| `90fadcd9` | 36,414 | 17995871610401: [a replaced founder asked for a recovery](bugs/a-replaced-founder-asks-for-a-recovery.md). Open |
 
-That is 25,335, where we had wanted 100,000: the machine was busy. An earlier failure, 17995800001458, was [the referee's](bugs/an-operator-is-asked-for-too-soon.md).
+That is 59,749 so far, where we had wanted 100,000: the machine was busy. An earlier failure, 17995800001458, was [the referee's](bugs/an-operator-is-asked-for-too-soon.md).
 
 **All 269 planted bugs are caught** at `774559df`: 129 by seeds, none later than seed 207, and 140 by the tests that they name. No pattern was stale. That took 32 minutes on six busy cores, in three parts at once.
 A run at `afabfe13` was ended when the referee changed, and had missed none of its first 16.

@@ -114,8 +114,8 @@ An operator ends the stall by mending either fault. `status` names the replica t
 CI plays the matrix, and fails for a miss that is not listed and for a listed one that has gone. A small machine plays only a sample of the pairs,
 so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So are `TestARestartBesideAThinWitnessMovesAShardOnlyTwice` and
 `TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`.
-`TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead` and `TestManyShardsTakeBetsOverAVeryThinLink` are expected to fail too.
-`TestAStallEndsWhileItsFaultLasts`, `TestAStallOfAStarvedRegionEndsInSomeSeeds`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
+`TestManyShardsTakeBetsOverAVeryThinLink` is expected to fail too.
+`TestAStallEndsWhileItsFaultLasts`, `TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead` (in its 48 seeds, although rarer timings still miss), `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 
 ## Cost
 A long catch-up takes five to ten more round trips to reach its full speed, and so does a failover that has to wait for one.

@@ -93,35 +93,15 @@ func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
 	}
 }
 
-// In a few seeds, the shard that goes on first fills the path between the starved nodes, or a crowd does in the first second.
+// In rare timings, the shard that goes on first still fills the path between the starved nodes, or a crowd does in the first second.
+// None of these seeds has one, but any change to the node deals them anew. See journal/bugs/pairs-miss-the-limits.md.
 func TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes some seconds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet in") {
-		return
-	}
 	for seed := range uint64(48) {
 		requireStallToEnd(t, "2+2+1/starved@north/dead@south", seed, 2*time.Minute)
-	}
-}
-
-// The test above would go on failing as expected if that stall never ended at all.
-func TestAStallOfAStarvedRegionEndsInSomeSeeds(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each seed takes some seconds")
-	}
-	t.Parallel()
-	const seeds, wanted = 8, 2
-	ended := 0
-	for seed := uint64(0); seed < seeds && ended < wanted; seed++ {
-		if awaitEndOfStall(t, "2+2+1/starved@north/dead@south", seed, 2*time.Minute) == "" {
-			ended++
-		}
-	}
-	if ended < wanted {
-		t.Errorf("it ended in %d seeds of %d", ended, seeds)
 	}
 }
 
