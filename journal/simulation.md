@@ -415,9 +415,16 @@ Each search drew its seeds from the clock, in runs of 1,000. The last two builds
 | `47b414d5` | 5,000 | None |
 | `748914c9` | 4,000 | None |
 | `1d40bb76` | 6,000 | 17995859065235: [a shard came home 71 ms late](bugs/a-return-waits-for-another-shards-owner.md). Open |
-| `90fadcd9` | 36,414 | 17995871610401: [a replaced founder asked for a recovery](bugs/a-replaced-founder-asks-for-a-recovery.md). Open |
+| `90fadcd9` | 80,407 | 17995871610401: [a replaced founder asked for a recovery](bugs/a-replaced-founder-asks-for-a-recovery.md). Open. And the three below |
 
-That is 59,749 so far, where we had wanted 100,000: the machine was busy. An earlier failure, 17995800001458, was [the referee's](bugs/an-operator-is-asked-for-too-soon.md).
+That is 103,742, and 86,407 of them had the final core. An earlier failure, 17995800001458, was [the referee's](bugs/an-operator-is-asked-for-too-soon.md).
+
+Three more failed at the very end. None is mended, and none has a known issue or a test yet.
+
+- **17995899930374, *disks hold only what was written*, is the checker's fault.** A disk goes back to before its replica existed, and then forward to a later copy. `diskview` kept what it had last seen of that shard's volumes, found no file changed, and so left the packed entries empty.
+  A fresh look at the same disk has the entry's 44 bytes. `Look` should forget the volumes of a shard that the log no longer has.
+- **17995895710893, *progress once faults end*.** After 10 s north-2 still follows north-3, with the whole log. Not traced.
+- **17995903460667, *doing as status says brings every shard back*.** `status` goes on saying that a salvage is not finished. Not traced.
 
 **All 269 planted bugs are caught** at `774559df`: 129 by seeds, none later than seed 207, and 140 by the tests that they name. No pattern was stale. That took 32 minutes on six busy cores, in three parts at once.
 A run at `afabfe13` was ended when the referee changed, and had missed none of its first 16.

@@ -79,3 +79,9 @@ One more run, of `health`, could not finish because we had given it a copy of th
 
 It looks worse than it was, but so few runs with such a spread name no commit. In the run that we read, the stalled shards were those that two of South's nodes had taken over. One's owner stepped down after 6 s without a majority, and needed 5 s more to serve again.
 It is listed with [the other slow majorities](bugs/pairs-miss-the-limits.md).
+
+## Once more, at `f012627a`
+`test/promises/run -scenarios short -fresh 6 -jobs 4 -previous OLD` ran on eight busy cores. No answer was wrong. 65 runs passed, and two failed:
+
+- **`lost-volumes`:** `status` told of no lost volume. North's node had fetched that one back a moment before, and evicted it again only after its restart. Both stores then verified, so we take the plan to have raced, and `status` to be right.
+- **`disasters-in-a-swap`:** the cluster was not whole by `status --json` after a minute, while `status` said that all was well. A `node add` had been cut short, so this may be [the failed add](bugs/a-failed-add-passes-for-a-member.md). Not traced.
