@@ -57,5 +57,5 @@ The load keeps up to 200,000 calls open, and a connection carries 8,192. The res
 | The same | 1, and then 4, in two runs | Answers return within 4 s. One run ended with none left, and the other with 32,873 |
 
 With two cores and 50,000 a second, neither build collapsed. A library whose deadline covers the wait for a stream should do the same, so [the advice](../docs/stock-clients.md) now says to bound the calls that are open.
-The cure for the load is three lines, in `279029147`. It makes the drills' client kinder than such a library, so it wants a check of its own.
+The cure for the load is three lines, which we did not keep: `admit`, in `internal/lab/lean/conn.go`, would start a call's deadline when it gets its stream. It makes the drills' client kinder than such a library, so it wants a check of its own.
 Half of the big day is single calls, so this may be part of why [a funded one never caught up](a-machine-for-each-node.md). We did not try that.
