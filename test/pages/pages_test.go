@@ -53,9 +53,9 @@ func TestEveryOpenBugIsAKnownIssueAndHasATestThatFails(t *testing.T) {
 		}
 	}
 	// A failure that only the matrix can show needs no mark, if its section says so.
-	marked := slices.AppendSeq(findAll(issueHeading+`[^#]*\.ci/known-misses`, page), maps.Keys(marks(t, "StillFails")))
+	marked := slices.AppendSeq(findAll(issueHeading+`[^#]*\.ci/known-misses`, page), maps.Keys(marks(t, "(?:StillFails|Open)")))
 	slices.Sort(marked)
-	wantSame(t, "the Open pages", pages, "the names given to knownissue.StillFails", slices.Compact(marked))
+	wantSame(t, "the Open pages", pages, "the names given to knownissue.Open", slices.Compact(marked))
 }
 
 func TestTheREADMELinksToTheKnownIssues(t *testing.T) {
@@ -68,14 +68,14 @@ func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
 	pages := bugPages(t)[requirement]
 	table, _ := section(t, "docs/operating.md", "What the hardware must do")
 	wantSame(t, "the pages of requirements", pages, "those that docs/operating.md states", findAll(bugLink, table))
-	wantSame(t, "the pages of requirements", pages, "the names given to knownissue.BelowRequirement", slices.Collect(maps.Keys(marks(t, "BelowRequirement"))))
+	wantSame(t, "the pages of requirements", pages, "the names given to knownissue.Requirement", slices.Collect(maps.Keys(marks(t, "(?:BelowRequirement|Requirement)"))))
 }
 
 func TestEveryLimitIsStatedAndHasATestThatFails(t *testing.T) {
-	pages, marked := bugPages(t)[limit], marks(t, "BeyondFaultModel")
+	pages, marked := bugPages(t)[limit], marks(t, "(?:BeyondFaultModel|Limit)")
 	table, _ := section(t, promises, "The limits of the fault model")
 	wantSame(t, "the pages of limits", pages, "those that "+promises+" states", findAll(bugLink, table))
-	wantSame(t, "the pages of limits", pages, "the names given to knownissue.BeyondFaultModel", slices.Collect(maps.Keys(marked)))
+	wantSame(t, "the pages of limits", pages, "the names given to knownissue.Limit", slices.Collect(maps.Keys(marked)))
 	for row := range strings.Lines(table) {
 		for _, page := range findAll(bugLink, row) {
 			wantSame(t, "the tests that are marked "+page, marked[page], "those in its row", findAll(testName, row))

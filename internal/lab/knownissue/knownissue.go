@@ -1,88 +1,72 @@
-// Package knownissue marks a test as expected to fail, because it shows a bug that is still open, or what Homeward does not promise.
+// Package knownissue lets a test show a bug that is still open, or what Homeward does not promise, and yet pass.
 //
-// The test really runs, in a process of its own, since it may end in a panic. If it passes, skips itself
-// or fails in another way, that is a failure: so a mended bug cannot stay on the list, nor a new one hide behind it.
+//	known := knownissue.Open(t, "late-link").Times(3)
+//	for seed := range 16 {
+//		if stall := play(t, seed); stall >= limit {
+//			known.Miss(stall < 2*limit, "seed %d: no bet was decided for %v", seed, stall)
+//		}
+//	}
+//
+// Only what is passed to Miss is excused, and the test goes on. It fails as any other does for a panic or an error,
+// and also if it misses by too much, too often or not at all. So a mended bug cannot stay on the list,
+// nor a new one hide behind it. go test -v prints the misses.
 package knownissue
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"regexp"
-	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 )
 
-// Variable, if set, makes every marked test run as an ordinary one, and so show its failure.
-// It is off so that an open bug does not fail CI. Set it while mending one. It has no journal entry, and no gain was measured.
-const Variable = "HOMEWARD_KNOWN_ISSUES"
-
-// StillFails runs the calling test again, and checks that it fails with output that matches symptom, a regular expression.
-// The issue is the name of the bug's page, which docs/known-issues.md links to. Call it first, but after any reason to skip:
-//
-//	if knownissue.StillFails(t, "late-link", `decided no bet for`) {
-//		return
-//	}
-//
-// It returns false in that second run, which so goes on to the test's body.
-func StillFails(t *testing.T, issue, symptom string) bool {
-	t.Helper()
-	return expectFailure(t, "known issue "+issue, symptom)
+// Issue is one test's expectation that it will miss.
+type Issue struct {
+	t      testing.TB
+	name   string
+	most   int64
+	misses atomic.Int64
 }
 
-// BelowRequirement is StillFails for a test that plays less hardware than docs/operating.md requires. Its failure
-// is only arithmetic, and so no known issue. The page is the one in journal/bugs that works the figures out.
-func BelowRequirement(t *testing.T, page, symptom string) bool {
-	t.Helper()
-	return expectFailure(t, "requirement "+page, symptom)
+// Open expects the test to miss once, for the bug that has this page in journal/bugs. Call it after any reason to skip.
+func Open(t testing.TB, page string) *Issue { return expect(t, "known issue "+page) }
+
+// Requirement is Open for a test that plays less hardware than docs/operating.md requires. Its miss
+// is only arithmetic, and so no known issue. The page works the figures out.
+func Requirement(t testing.TB, page string) *Issue { return expect(t, "requirement "+page) }
+
+// Limit is Open for a test that plays a fault which docs/promises.md lists among its limits. No rule of the nodes
+// can pass it, and the page argues why. If it starts to pass, that argument or some other promise is broken.
+func Limit(t testing.TB, page string) *Issue { return expect(t, "limit "+page) }
+
+func expect(t testing.TB, name string) *Issue {
+	i := &Issue{t: t, name: name, most: 1}
+	t.Cleanup(func() {
+		if !i.Missed() && !t.Failed() {
+			t.Errorf("%s: the test no longer misses; if the bug is mended, take away this mark and what the pages say of it", name)
+		}
+	})
+	return i
 }
 
-// BeyondFaultModel is StillFails for a test that plays a fault which docs/promises.md lists among its limits. No rule of
-// the nodes can pass it, and the page in journal/bugs argues why. If it starts to pass, that argument or some other promise is broken.
-func BeyondFaultModel(t *testing.T, page, symptom string) bool {
-	t.Helper()
-	return expectFailure(t, "limit "+page, symptom)
+// Times lets the test miss up to most times. Any change to the node deals a simulation's seeds anew, so leave room for chance.
+func (i *Issue) Times(most int) *Issue {
+	i.most = int64(most)
+	return i
 }
 
-func expectFailure(t *testing.T, name, symptom string) bool {
-	t.Helper()
-	if os.Getenv(Variable) != "" {
-		return false
+// Miss reports that the test fell short. asKnown is the ceiling: it says that the miss is of the kind and the size
+// that the page describes, such as a stall of under 20 s, or one particular error. Any other fails the test.
+func (i *Issue) Miss(asKnown bool, format string, args ...any) {
+	i.t.Helper()
+	what := fmt.Sprintf(format, args...)
+	switch misses := i.misses.Add(1); {
+	case !asKnown:
+		i.t.Errorf("%s: worse than is known: %s", i.name, what)
+	case misses > i.most:
+		i.t.Errorf("%s: miss %d, where at most %d are known: %s", i.name, misses, i.most, what)
+	default:
+		i.t.Logf("%s: %s", i.name, what)
 	}
-	output, err := runAlone(t)
-	if err := judge(output, err, regexp.MustCompile(symptom)); err != nil {
-		t.Fatalf("%s: %v\n%s", name, err, output)
-	}
-	t.Logf("%s: failed as expected; %s=1 shows how", name, Variable)
-	return true
 }
 
-func runAlone(t *testing.T) ([]byte, error) {
-	levels := strings.Split(t.Name(), "/")
-	for i, name := range levels {
-		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
-	}
-	args := []string{"-test.run=" + strings.Join(levels, "/"), fmt.Sprint("-test.short=", testing.Short())}
-	if deadline, ok := t.Deadline(); ok {
-		args = append(args, fmt.Sprint("-test.timeout=", time.Until(deadline)))
-	}
-	command := exec.CommandContext(t.Context(), os.Args[0], args...)
-	command.Env = append(os.Environ(), Variable+"=1")
-	return command.CombinedOutput()
-}
-
-// judge returns nil if a run ended as the known issue makes it end.
-func judge(output []byte, ended error, symptom *regexp.Regexp) error {
-	var failed *exec.ExitError
-	switch {
-	case ended == nil:
-		return errors.New("the test no longer fails; if the bug is mended, take away this mark and what the pages say of it")
-	case !errors.As(ended, &failed):
-		return fmt.Errorf("the test could not run: %w", ended)
-	case !symptom.Match(output):
-		return fmt.Errorf("the test fails for another reason than %q", symptom)
-	}
-	return nil
-}
+// Missed reports whether the test has missed yet, for one that must search for a rare miss.
+func (i *Issue) Missed() bool { return i.misses.Load() > 0 }

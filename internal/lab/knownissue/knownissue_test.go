@@ -1,30 +1,35 @@
 package knownissue
 
-import (
-	"os/exec"
-	"regexp"
-	"testing"
-)
+import "testing"
 
-func TestAFailureWithItsSymptomIsExpected(t *testing.T) {
-	if StillFails(t, "example", "the symptom") {
-		return
-	}
-	panic("the symptom")
+// marked stands in for a marked test, which may fail without failing the real one.
+type marked struct {
+	testing.TB
+	failed  bool
+	cleanup func()
 }
 
-func TestAnyOtherEndIsAFailure(t *testing.T) {
-	symptom := regexp.MustCompile("the symptom")
-	for name, run := range map[string]struct {
-		output string
-		ended  error
+func (m *marked) Cleanup(f func())      { m.cleanup = f }
+func (m *marked) Errorf(string, ...any) { m.failed = true }
+func (m *marked) Failed() bool          { return m.failed }
+
+func TestOnlyMissesWithinTheCeilingsAreExcused(t *testing.T) {
+	known := func(i *Issue) { i.Miss(true, "late") }
+	for name, test := range map[string]struct {
+		body  func(testing.TB, *Issue)
+		fails bool
 	}{
-		"passed":         {"the symptom", nil},
-		"did not start":  {"the symptom", exec.ErrNotFound},
-		"another reason": {"something else", &exec.ExitError{}},
+		"the known miss":      {func(_ testing.TB, i *Issue) { known(i) }, false},
+		"as often as allowed": {func(_ testing.TB, i *Issue) { known(i.Times(2)); known(i) }, false},
+		"no miss":             {func(testing.TB, *Issue) {}, true},
+		"too often":           {func(_ testing.TB, i *Issue) { known(i); known(i) }, true},
+		"a worse miss":        {func(_ testing.TB, i *Issue) { i.Miss(false, "very late") }, true},
+		"another failure too": {func(t testing.TB, i *Issue) { known(i); t.Errorf("a key is decided twice") }, true},
 	} {
-		if judge([]byte(run.output), run.ended, symptom) == nil {
-			t.Errorf("%s: taken for the known issue", name)
+		m := &marked{TB: t}
+		test.body(m, Open(m, "example"))
+		if m.cleanup(); m.failed != test.fails {
+			t.Errorf("%s: failed is %v", name, m.failed)
 		}
 	}
 }
