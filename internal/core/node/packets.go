@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -166,6 +167,9 @@ const headerBytes = 1 + 8
 
 // fullPayload is the size beyond which a frame or a packet takes no more.
 const fullPayload = 256 << 10
+
+// maxItem bounds one item. It may end a frame that is nearly full, which may end a packet that is, and those have headers.
+const maxItem = protocol.MaxPacket - 3*fullPayload
 
 // Outbox gathers a turn's items into one frame for each peer and channel, and those into one
 // packet for each link and channel.

@@ -13,6 +13,8 @@ const (
 	MaxIDLength   = 64   // Of an account, a request id or a ref.
 	MaxPage       = 1000 // Records in one read.
 	MaxList       = 4096 // Markets in one list of a shard.
+	// SafeList markets fit one answer between nodes, even if each has the most removed selections and suspensions.
+	SafeList = 1024
 
 	MaxNote = 1024
 

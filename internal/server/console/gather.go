@@ -33,7 +33,7 @@ type note struct {
 	Via      topology.NodeID // To itself, or a node that passes the question and the reply on.
 
 	After time.Time // In a question: where the asker's copy of the diary ends.
-	// Brief asks for the status alone, and packed. Every node is scraped all day, and notes share the links with bets.
+	// Brief asks for the status alone. Every node is scraped all day, and notes share the links with bets.
 	Brief  bool `json:",omitempty"`
 	Forked bool `json:",omitempty"` // See forks.go.
 
@@ -150,8 +150,9 @@ func (c *Console) reply(question *note) {
 		reply.Via = reply.To
 	}
 	reply.Status, _ = status.MarshalVT() // A status has nothing that could fail to encode.
+	reply.Status, reply.Packed = c.pack(reply.Status), true // Each shard repeats the halts, which could overfill a frame.
 	if question.Brief {
-		reply.Status, reply.Packed, reply.Diary = c.pack(reply.Status), true, diary{}
+		reply.Diary = diary{}
 	}
 	c.send(reply)
 }

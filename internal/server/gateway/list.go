@@ -85,7 +85,7 @@ func (s marketService) listHome(ctx context.Context, l *listing, home topology.S
 	names := topology.MarketInEachShard(home, s.config.Shards)
 	// Markets are spread at random, so some shards have more than an even share of a page.
 	share := l.limit / len(names)
-	share = min(share+share/8+8, schema.MaxList)
+	share = min(share+share/8+8, schema.SafeList)
 	var asked []string
 	var lists []schema.Request
 	for i, name := range names {

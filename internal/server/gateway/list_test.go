@@ -61,3 +61,15 @@ func wantAPageThatFits(t *testing.T, rules schema.Rules, stops schema.Stops) {
 		t.Errorf("the page has %d bytes, ends at %s, and goes on after %q", l.page.SizeVT(), last.Id, l.page.NextAfter)
 	}
 }
+
+func TestNoShardIsAskedForMoreMarketsThanFitOneAnswer(t *testing.T) {
+	h := start(t, func(r *schema.Request) *call.Answer {
+		if r.Limit > schema.SafeList {
+			t.Errorf("a shard is asked for %d markets", r.Limit)
+		}
+		return accept(r)
+	})
+	if r := h.post("MarketService/ListMarkets", `{"limit": 10000}`); r.StatusCode != http.StatusOK {
+		t.Errorf("got %s", r.body)
+	}
+}

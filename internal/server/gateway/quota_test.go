@@ -27,6 +27,10 @@ func TestEveryWayInGivesWayAfterItsQuota(t *testing.T) {
 		},
 	} {
 		send() // The first shows whose connection it is.
+		// HTTP/2's other frames spend a little too, so the count must begin with a whole quota.
+		for sent, yields := 0, h.yields.Load(); sent < quota && h.yields.Load() == yields; sent++ {
+			send()
+		}
 		before := h.yields.Load()
 		for range 3 * quota {
 			send()

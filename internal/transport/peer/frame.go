@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // MaxPayload bounds what one Send may carry.
-const MaxPayload = 8 << 20
+const MaxPayload = protocol.MaxPacket
 
 // version numbers the framing. What payloads may hold is up to package protocol.
 const version = 5

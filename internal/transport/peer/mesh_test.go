@@ -33,6 +33,9 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 	sent.Wait()
 	largest := strings.Repeat("x", MaxPayload)
+	if n.Send(south, Live, []byte(largest+"x")) {
+		t.Error("a frame that the peer would refuse was sent")
+	}
 	n.Send(south, Live, []byte(largest))
 	p.eventually("the largest frame arrives", func() bool { return s.has(largest) })
 

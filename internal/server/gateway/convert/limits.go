@@ -3,12 +3,16 @@ package convert
 import (
 	"strings"
 	"unicode/utf8"
+
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // A request over one of these counts is invalid, since sending it again cannot help.
 const (
 	MaxBatch   = 10_000 // Items in a stream's message, or markets in a CreateMarkets or a list.
 	MaxChanges = 1000   // In a SetMarketStatuses. They go ahead of bets.
+	// MaxListed bounds the messages in all the lists of a request. The markets of a list may be sent back with their suspensions.
+	MaxListed = MaxBatch * (1 + schema.MaxStops)
 )
 
 const (
