@@ -18,6 +18,9 @@ const (
 	// much, or by one part in largeShare, and never doubles.
 	largeHeap, largeShare = 2 << 30, 4
 	leastShare            = 8
+	// maxGrowth bounds the headroom as a multiple of the live heap. The runtime applies the multiple to whatever the next
+	// collection finds live, which a flood can make ten times more, and a starved process may be late to correct it.
+	maxGrowth = 4
 )
 
 // collector paces Go's garbage collector by time as well as by size.
@@ -66,7 +69,7 @@ func growthPercent(live, scanned, allocated uint64, in time.Duration) int {
 	const smallestHeap = 4 << 20 // The runtime takes any smaller one for this.
 	live = max(live, smallestHeap)
 	least := max(min(scanned, live), live/leastShare, smallestHeap)
-	most := max(maxHeadroom, min(live, max(largeHeap, live/largeShare)))
+	most := max(min(maxHeadroom, maxGrowth*live), min(live, max(largeHeap, live/largeShare)))
 	wanted := float64(allocated) * float64(collectEvery) / float64(max(in, 1))
 	return int(100 * min(max(wanted, float64(least)), float64(most)) / float64(live))
 }

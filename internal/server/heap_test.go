@@ -38,3 +38,10 @@ func TestAFloodsGarbageLeavesANodeWithinHalfAGibibyte(t *testing.T) {
 		}
 	}
 }
+
+func TestAPaceThatWasSetForASmallHeapIsSafeForAFloodedOne(t *testing.T) {
+	const mib, flooded = 1 << 20, 160 << 20
+	if goal := flooded + flooded*growthPercent(12*mib, 12*mib, 5000*mib, time.Second)/100; goal > 1<<30 {
+		t.Errorf("the heap may reach %d MiB", goal/mib)
+	}
+}

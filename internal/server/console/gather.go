@@ -149,7 +149,7 @@ func (c *Console) reply(question *note) {
 	if reply.Via == c.Self {
 		reply.Via = reply.To
 	}
-	reply.Status, _ = status.MarshalVT() // A status has nothing that could fail to encode.
+	reply.Status, _ = status.MarshalVT()                    // A status has nothing that could fail to encode.
 	reply.Status, reply.Packed = c.pack(reply.Status), true // Each shard repeats the halts, which could overfill a frame.
 	if question.Brief {
 		reply.Diary = diary{}

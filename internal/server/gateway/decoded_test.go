@@ -77,17 +77,21 @@ func (r route) fill(spell spelling, values, maxBytes int) []byte {
 }
 
 // The routes come from the schema, so a list that is added to any request is tried too.
-func TestNoRequestDecodesToMoreThanItIsCharged(t *testing.T) {
+func TestNoRequestDecodesToMoreThanItHasBeenCharged(t *testing.T) {
 	const noise = 512 << 10
 	tried, decoded := map[protoreflect.FullName]bool{}, 0
-	check := func(c connect.Codec, kind protoreflect.MessageType, body []byte, what string) {
+	check := func(c connect.Codec, path string, kind protoreflect.MessageType, body []byte, what string) {
+		payer := share{budget: &budget{limit: 1 << 40}}
+		x := &exchange{payer: &payer, body: requestBody{lists: requestLists[path], isJSON: c.Name() == "json"}}
+		if x.chargeDecoding(body).failed() {
+			return
+		}
 		message, before := kind.New(), liveHeap()
 		err := c.Unmarshal(body, message.Interface())
-		held, charged := liveHeap()-before, messageFactor*int64(len(body))+itemCost*int64(convert.Listed(message))
-		// Items are charged only once they are decoded, so their number must have a bound.
-		if limit := min(charged, messageFactor*int64(len(body))+itemCost*convert.MaxListed); held > limit+noise {
-			t.Errorf("%s in %s, of %d bytes, holds %d and may hold %d (%v)", what, c.Name(), len(body), held, limit, err)
+		if held, charged := liveHeap()-before, messageFactor*int64(len(body))+payer.inUse(); held > charged+noise {
+			t.Errorf("%s in %s, of %d bytes, holds %d and is charged %d (%v)", what, c.Name(), len(body), held, charged, err)
 		}
+		runtime.KeepAlive(message)
 		if runtime.KeepAlive(body); err == nil {
 			decoded++
 		}
@@ -104,10 +108,10 @@ func TestNoRequestDecodesToMoreThanItIsCharged(t *testing.T) {
 			for _, values := range []int{1, schema.MaxStops, convert.MaxBatch, maxBytes / 4, maxBytes - 16} {
 				what := fmt.Sprintf("%s with %d %s", name, values, r[len(r)-1].Name())
 				if body := r.fill(inBinary, values, maxBytes); len(body) <= maxBytes {
-					check(convert.BinaryCodec{}, kind, body, what)
+					check(convert.BinaryCodec{}, path, kind, body, what)
 				}
 				if body := fmt.Appendf(nil, "{%s}", r.fill(inJSON, values, maxBytes-2)); len(body) <= maxBytes {
-					check(convert.JSONCodec{}, kind, body, what)
+					check(convert.JSONCodec{}, path, kind, body, what)
 				}
 			}
 		}

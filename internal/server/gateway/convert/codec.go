@@ -1,7 +1,6 @@
 package convert
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,19 +19,6 @@ var (
 	ErrGroup        = errors.New("the message holds a protobuf group, and the API has none")
 )
 
-// Listed counts the messages in all the lists of a request. Each takes far more memory than it did on the wire.
-func Listed(m protoreflect.Message) (n int) {
-	fields := m.Descriptor().Fields()
-	for i := range fields.Len() {
-		if field := fields.Get(i); field.IsList() && field.Message() != nil {
-			for j, list := 0, m.Get(field).List(); j < list.Len(); j++ {
-				n += 1 + Listed(list.Get(j).Message())
-			}
-		}
-	}
-	return n
-}
-
 // BinaryCodec is protobuf's wire format. It does not check that strings are UTF-8, but no valid request holds anything but ASCII.
 // Like [JSONCodec], it refuses a request's unknown field: a node that ignored a newer client's would answer another request than was sent.
 type BinaryCodec struct{ apicodec.Binary }
@@ -47,8 +33,7 @@ func (c BinaryCodec) Unmarshal(b []byte, message any) error {
 }
 
 func (c BinaryCodec) unmarshalAny(b []byte, message any) error {
-	room := MaxListed
-	if err := checkShape(b, shapeOf(message.(proto.Message).ProtoReflect().Descriptor()), &room); err != nil {
+	if err := checkShape(b, shapeOf(message.(proto.Message).ProtoReflect().Descriptor())); err != nil {
 		return err
 	}
 	return c.Binary.Unmarshal(b, message)
@@ -59,7 +44,6 @@ type shape struct {
 	name    protoreflect.Name
 	numbers []protowire.Number
 	shapes  []*shape // Nil for a field that is no message.
-	lists   []bool
 	// batch is set for a stream's message. Its requests are its items, and whatever it has beside those is a hint that may be ignored.
 	batch bool
 }
@@ -84,8 +68,7 @@ func newShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.Full
 	begun[schema.FullName()] = s
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		s.numbers, s.lists = append(s.numbers, field.Number()), append(s.lists, field.IsList())
-		if field.Message() != nil {
+		if s.numbers = append(s.numbers, field.Number()); field.Message() != nil {
 			s.shapes[i] = newShape(field.Message(), begun)
 		}
 	}
@@ -95,9 +78,7 @@ func newShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.Full
 // checkShape refuses, before it is decoded, a message that has an unknown field, or would cost far more than its size.
 // An empty item is two bytes on the wire and over a hundred in memory. A group is one byte,
 // and the protobuf library skips it by recursion, at a hundred bytes of stack.
-//
-// Each message in a list takes one from room, at whatever depth.
-func checkShape(b []byte, schema *shape, room *int) error {
+func checkShape(b []byte, schema *shape) error {
 	for count := 0; len(b) > 0; count++ {
 		if count == MaxBatch+len(schema.numbers)-1 { // A full list, and each other field once.
 			return ErrBatchTooLong
@@ -117,13 +98,8 @@ func checkShape(b []byte, schema *shape, room *int) error {
 		case at < 0 && !schema.batch:
 			return fmt.Errorf("this node knows no field %d in a %s: leave it out, or upgrade every node first", number, schema.name)
 		case at >= 0 && schema.shapes[at] != nil && kind == protowire.BytesType:
-			if schema.lists[at] {
-				if *room--; *room < 0 {
-					return ErrBatchTooLong
-				}
-			}
 			inner, _ := protowire.ConsumeBytes(b)
-			if err := checkShape(inner, schema.shapes[at], room); err != nil {
+			if err := checkShape(inner, schema.shapes[at]); err != nil {
 				return err
 			}
 		}
@@ -149,8 +125,7 @@ func (JSONCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
 }
 
 func (JSONCodec) Unmarshal(b []byte, message any) error {
-	// The largest valid batch has one JSON object for itself, and two for each item.
-	if bytes.Count(b, []byte("{")) > 1+2*MaxBatch {
+	if InJSON(b) > 2*MaxBatch { // The largest valid batch has two objects for each item.
 		return ErrBatchTooLong
 	}
 	if len(b) == 0 {
