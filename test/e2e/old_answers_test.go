@@ -10,20 +10,23 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 )
 
-// The archive holds two clusters, each with every kind of record and entry, overlapping and merged stops, and halts.
-// That at its top has had a salvage. That in archived/ has evicted its volumes to the two stores beside it.
+// Each archive holds two clusters, and that in archived/ has evicted its volumes to the two stores beside it.
+// Those of f1015449 have every kind of record and entry that it knew, overlapping and merged stops, and halts, and the top one has had a salvage.
+// Those of 88e2db18 have limits of each kind, rises that wait, dated exclusions, reversals and a debt.
 func TestTheDisksOfTheLastReleaseGiveEveryAnswerAgain(t *testing.T) {
 	slow(t)
 	t.Parallel()
-	for name, folder := range map[string]string{"salvaged": ".", "archived": "archived"} {
+	for _, name := range []string{"f1015449-every-kind", "f1015449-every-kind/archived", "88e2db18", "88e2db18/archived"} {
 		t.Run(name, func(t *testing.T) {
-			old := recording{dir: filepath.Join(unzip(t, "f1015449-every-kind"), folder)}
+			zip, folder, _ := strings.Cut(name, "/")
+			old := recording{dir: filepath.Join(unzip(t, zip), folder)}
 			c := old.cluster(t, old.findStores(t))
 			c.launch()
 			t.Cleanup(c.finish)
@@ -87,9 +90,35 @@ func (x oldAnswer) repeat(c *cluster, node string) {
 	})
 	var got map[string]any
 	must(c.t, json.Unmarshal(body, &got))
+	forgetTheDay(got, want)
 	for field := range want {
 		if !reflect.DeepEqual(got[field], want[field]) {
 			c.t.Errorf("%s %s has the %s %v, want %v", x.Method, x.Request, field, got[field], want[field])
+		}
+	}
+}
+
+// forgetTheDay takes from two reads of an account what the clock has changed since the wanted one was recorded.
+// A period that has ended counts afresh, and a rise or a lifting that was waiting applies.
+func forgetTheDay(got, want map[string]any) {
+	const margin = time.Minute // The answer was given a moment ago, but the limit is looked at now.
+	passed := func(limit any, field string) bool {
+		fields, _ := limit.(map[string]any)
+		at, err := time.Parse(time.RFC3339, fmt.Sprint(fields[field]))
+		return err == nil && time.Until(at) < margin
+	}
+	limits, _ := want["limits"].([]any)
+	if slices.ContainsFunc(limits, func(limit any) bool { return passed(limit.(map[string]any)["pending"], "appliesAt") }) {
+		delete(want, "limits")
+		return
+	}
+	gotLimits, _ := got["limits"].([]any)
+	for i := range min(len(limits), len(gotLimits)) {
+		if passed(limits[i], "resetsAt") {
+			for _, field := range []string{"used", "remaining", "resetsAt"} {
+				delete(limits[i].(map[string]any), field)
+				delete(gotLimits[i].(map[string]any), field)
+			}
 		}
 	}
 }
