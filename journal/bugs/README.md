@@ -228,6 +228,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
 - [With a region dead, a bet that was shed waited out its relay](a-shed-bet-waits-out-its-relay.md)
 - [A rebuild crawled beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
 - [A voter that had been vouched for was taken for a replaced machine](a-voter-that-went-back-needs-an-operator.md)
@@ -395,6 +396,7 @@ These, and all below, are mended.
 - [After a stall, sweeps overtook the bettors' retries and aborted their bets](sweeps-overtake-retries.md)
 
 ## Security
+- [Lists within a request's lists cost a node gigabytes](lists-within-lists-cost-gigabytes.md)
 - [`token revoke` succeeded although an empty node would obey the operator's token](a-lone-node-obeys-a-revoked-operator.md)
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
 - [One bad bit in homeward.registry brought back a revoked first-admin](a-bad-registry-revives-a-token.md)
