@@ -15,7 +15,7 @@ Three attempts, each tried with 300 calls at once of eight such markets, on thre
 | --- | --- |
 | Bound the items of all lists together, and charge for them after decoding | 4,089 MiB. The reported case held, but hundreds of calls were halfway through their messages at once |
 | Count the items in the bytes, and charge before decoding | 788 to 1,661 MiB, with only 150 live. The collector's percentage had been set for a heap of 12 MiB |
-| That, and at most four times the live heap as garbage | PEAK |
+| That, and at most four times the live heap as garbage | 586 to 676 MiB, in three runs |
 
 The lists come from the schema, so one that is added later is counted too. A reservation by size alone needs no count, but would have ended ordinary streams when many tokens share a node.
 
