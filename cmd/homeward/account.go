@@ -202,10 +202,6 @@ func newAccountChange(f *requestFlags, status client.AccountStatus, short string
 		if receipt.Reason == pb.Reason_REASON_ACCOUNT_FROZEN && status == client.AccountOpen {
 			return f.printAcceptedEntry(w, receipt, fmt.Sprintf("that exclusion cannot be ended yet: homeward account read %s shows when it can", change.Account))
 		}
-		if receipt.Reason == pb.Reason_REASON_ACCOUNT_FROZEN {
-			return f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s is frozen, and to exclude it would let it withdraw: "+
-				"when the freeze is over, end it with homeward account exclude %[1]s --account-version %d, and not with a reopen", change.Account, receipt.Version))
-		}
 		return f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s did not change: homeward account read %[1]s shows its status", change.Account))
 	})
 	return cmd

@@ -205,7 +205,11 @@ func (d *stopDesks) suspendMatch() {
 
 func (d *stopDesks) restrict(status client.AccountStatus, bars ...string) {
 	own, err := d.sdk.SetAccountStatus(d.t.Context(), client.AccountChange{Account: punter, Status: status})
-	if !d.succeeded(err) || own.Outcome != client.Accepted { // A frozen account rejects an exclusion.
+	if !d.succeeded(err) {
+		return
+	}
+	if own.Outcome != client.Accepted {
+		d.t.Errorf("a stop was not accepted: %v", own)
 		return
 	}
 	d.hold(fmt.Sprint(status), own.RequestId, bars...)

@@ -93,7 +93,7 @@ func (c *Case) excludeAFrozenAccount() {
 	c.do("account freeze north.suspect")
 	c.insist("south-1", c.admin, "AccountService/SetAccountStatus", `{"account":"north.suspect","requestId":"way-out","status":"ACCOUNT_STATUS_EXCLUDED"}`, nil)
 	a := c.account("north.suspect")
-	c.expect("exclusion-lifts-no-freeze", a.Status == frozen, "{%v}", a)
+	c.expect("exclusion-lifts-no-freeze", a.Status == frozen && len(a.Restrictions) == 2, "{%v}", a)
 }
 
 func (c *Case) depositTooMuch() {

@@ -195,9 +195,9 @@ func (c *booksChecker) judgeInTime(key Key, d decision, kind pb.EntryKind, amoun
 		}
 		switch other := c.spanOf(entryKey(e), e); {
 		case e.Kind == statusChange && other.answered < s.sent:
-			statuses = []pb.AccountStatus{e.Status}
+			statuses = []pb.AccountStatus{c.standing[e].status}
 		case e.Kind == statusChange && other.sent < s.answered:
-			statuses = append(statuses, e.Status)
+			statuses = append(statuses, c.standing[e].status)
 		case e.Kind == debit && c.isRefunded(e), e.Kind == refund && !e.Rebuilt:
 		case gain(e) > 0 && other.answered < s.sent, gain(e) < 0 && other.sent < s.answered:
 			least += gain(e)

@@ -117,7 +117,7 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 		case uint8(e.Outcome) != accepted:
 		case e.Kind == statusChange:
 			inForce = c.judgeChange(e, lastChange, inForce)
-			s.status, lastChange = e.Status, e
+			s.status, lastChange = strictest(inForce), e
 		case e.Market == "":
 			paidIn += gain(e)
 		case e.Kind == debit && c.isRefunded(e), e.Kind == refund && !e.Rebuilt:
@@ -156,7 +156,8 @@ func (c *booksChecker) judgeSpending(e *pb.Entry, before standing) {
 	case e.Reason == pb.Reason_REASON_INSUFFICIENT_FUNDS && !c.inherited(e):
 		c.expect("held-money-rejects-nothing", e.Amount > before.money+before.refunded, "the account had %d, and %d that was later refunded, before {%v}", before.money, before.refunded, e)
 	case e.Reason == pb.Reason_REASON_ACCOUNT_FROZEN:
-		c.expect("frozen-only-if-so", bars(before.status, e.Kind) || before.money < 0, "the account was %v before {%v}", before.status, e)
+		owes := before.money+before.refunded < 0 || before.money < 0 && c.inherited(e)
+		c.expect("frozen-only-if-so", bars(before.status, e.Kind) || owes, "the account was %v, and had %d with %d that was later refunded, before {%v}", before.status, before.money, before.refunded, e)
 	}
 }
 
@@ -173,8 +174,8 @@ func (c *booksChecker) judgeChange(e, last *pb.Entry, inForce []*pb.Entry) []*pb
 		inForce = slices.Delete(inForce, ended, ended+1)
 	case statusAsked(e) == accountOpen:
 		inForce = inForce[:max(n-1, 0)]
-	case e.Status == excluded && last.GetStatus() == frozen:
-		inForce = append(inForce[:max(n-1, 0)], e)
+	case e.Status == excluded: // It stands behind any freezes.
+		inForce = slices.Insert(inForce, len(slices.DeleteFunc(slices.Clone(inForce), func(stop *pb.Entry) bool { return stop.Status == frozen })), e)
 	default:
 		inForce = append(inForce, e)
 	}
@@ -183,14 +184,19 @@ func (c *booksChecker) judgeChange(e, last *pb.Entry, inForce []*pb.Entry) []*pb
 			inForce = slices.Replace(inForce, i-1, i+1, &pb.Entry{Status: inForce[i].Status})
 		}
 	}
-	want := accountOpen
+	c.expect("stale-reopen-fails", e.BeginsStop && e.EndsStop == 0 || !e.BeginsStop && e.Status == strictest(inForce), "{%v} leaves %v in force", e, inForce)
+	return inForce
+}
+
+// strictest gives the status that some exclusions and freezes leave.
+func strictest(inForce []*pb.Entry) pb.AccountStatus {
+	status := accountOpen
 	for _, stop := range inForce {
-		if want != frozen {
-			want = stop.Status
+		if status != frozen {
+			status = stop.Status
 		}
 	}
-	c.expect("stale-reopen-fails", e.Status == want, "{%v} leaves %v in force", e, inForce)
-	return inForce
+	return status
 }
 
 // statusAsked tells a reopen that left another stop in force from a new stop. The rule nothing-invented holds that against what the client sent.

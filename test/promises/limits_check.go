@@ -76,8 +76,8 @@ func (c *booksChecker) replayLimits(before counts, e *pb.Entry, s standing) (aft
 			l.amount, l.pending = l.pending.Amount, nil
 		}
 		if bounds(name.kind, e.Kind) && l.amount != nil && !exempt {
-			over = over || l.used+e.Amount > *l.amount
-			overForGood = overForGood || l.used-l.refunded+e.Amount > *l.amount
+			over = over || l.used+e.Amount > *l.amount || *l.amount == 0
+			overForGood = overForGood || l.used-l.refunded+e.Amount > *l.amount || *l.amount == 0
 		}
 		switch {
 		case uint8(e.Outcome) != accepted:
@@ -91,6 +91,7 @@ func (c *booksChecker) replayLimits(before counts, e *pb.Entry, s standing) (aft
 					l.refunded -= e.Amount
 				}
 			}
+		case c.releasesADebitBefore(e, l.since):
 		case name.kind == lossLimit && e.Market != "":
 			l.used -= gain(e)
 		}
@@ -119,6 +120,16 @@ func (c *booksChecker) debitOf(refund *pb.Entry) *pb.Entry {
 		return all[i-1]
 	}
 	return nil
+}
+
+// releasesADebitBefore says whether an entry is the credit of a release, whose bet was last debited before a position.
+func (c *booksChecker) releasesADebitBefore(e *pb.Entry, position uint64) (before bool) {
+	for _, d := range c.entries[Key{kindBet, e.Market, e.Account, e.BetRequestId}] {
+		if d.Kind == debit && d.Position < e.Position {
+			before = d.Position < position
+		}
+	}
+	return before && e.RecordKind == kindRelease && gain(e) > 0
 }
 
 func (c *booksChecker) changeLimit(limits counts, e *pb.Entry) {
@@ -161,7 +172,11 @@ func (c *booksChecker) judgeLimitsRead(r AccountRead, last *pb.Entry) {
 		}
 		asItWas := l.amount != nil && got.Amount == *l.amount && proto.Equal(got.Pending, l.pending)
 		risen := l.pending != nil && l.pending.Amount != nil && got.Amount == *l.pending.Amount && got.Pending == nil
-		c.expect("limits-are-read-truly", (asItWas || risen) && got.Used == l.used && got.Remaining == max(0, got.Amount-got.Used), "%s stood at %v, and was read as {%v}", r.Account, limits.read(), r.Out)
+		left := max(0, got.Amount-got.Used)
+		if got.Amount == 0 {
+			left = 0
+		}
+		c.expect("limits-are-read-truly", (asItWas || risen) && got.Used == l.used && got.Remaining == left, "%s stood at %v, and was read as {%v}", r.Account, limits.read(), r.Out)
 	}
 	for name, l := range limits {
 		mayBeLifted := l.amount == nil || l.pending != nil && l.pending.Amount == nil

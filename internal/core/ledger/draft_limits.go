@@ -18,6 +18,8 @@ type Safeguards struct {
 	CoolingOff time.Duration
 	// ExcludedMayDeposit keeps the rule of protocol 13, while an owner that knows no other may take over.
 	ExcludedMayDeposit bool
+	// Before15 keeps out of the log what a replica of protocol 14 would apply differently.
+	Before15 bool
 }
 
 // SetSafeguards applies to later decisions.
@@ -46,7 +48,7 @@ func (g Guard) judge(a *draftedAccount, req *schema.Request, rec *schema.Record)
 	case rec.Outcome != schema.Accepted:
 	case req.Op == schema.Deposit && req.Amount <= -a.balance: // It only pays a debt, and so gives nothing to bet with.
 	case req.Op == schema.SetAccountLimit:
-		if rec.LimitTerms = req.LimitTerms; a.limits.raisedBy(req) {
+		if rec.LimitTerms = req.LimitTerms; a.limits.raisedBy(req, rec.DecidedAt) {
 			rec.Until = rec.DecidedAt + schema.Micros(cmp.Or(g.draft.safeguards.CoolingOff, DefaultCoolingOff).Microseconds())
 		}
 	case req.Op == schema.Deposit && !g.draft.safeguards.ExcludedMayDeposit && g.isExcluded(req.Account, &a.account):
@@ -79,21 +81,49 @@ func (g Guard) isExcluded(id string, a *account) bool {
 	return a.hidesExclusion || slices.ContainsFunc(g.draft.stopsOf(id).List(), func(s schema.Stop) bool { return s.Status == schema.Excluded })
 }
 
-// TurnsOnClock reports whether a wrong time could make a request's entry wrong, so that the owner must leave it undecided
-// unless a majority agrees with its clock. A slow one would count a bet in yesterday, or begin a cooling-off in the past.
-// A cut, an exclusion and a freeze never wait for a clock.
-func (g Guard) TurnsOnClock(req *schema.Request) bool {
+// ExcludesTheFrozen reports whether a request would begin an exclusion behind a freeze.
+func (g Guard) ExcludesTheFrozen(req *schema.Request) bool {
+	return req.Status == schema.Excluded && g.draft.account(req.Account).status == schema.Frozen
+}
+
+// ClockNeed says how sure of the time an owner must be, to decide an entry.
+type ClockNeed uint8
+
+// Each asks for more than the one before.
+const (
+	AnyClock     ClockNeed = iota
+	AgreedClock            // A majority agrees with it.
+	CheckedClock           // It has since the request came, so the owner has not been frozen meanwhile.
+)
+
+// ClockFor says what a request needs, by the time that the owner would give it. A slow clock would count a
+// bet in yesterday, or begin a cooling-off in the past. A cut, an exclusion and a freeze never wait for a clock.
+//
+// A freeze does not matter to a debit which will be provisional. It would be accepted in any later period too, and if it is
+// counted in the wrong one, then its market does not place the bet, and the stake comes back. See schema.Verdict.EndDay.
+// No rejection is provisional, whatever its reason.
+func (g Guard) ClockFor(req *schema.Request, now schema.Micros) ClockNeed {
+	var goesByTime bool
 	switch req.Op {
-	case schema.Deposit, schema.Debit:
+	case schema.Debit:
+		a, ls := g.draft.accounts.withLimits(req.Account)
+		goesByTime = ls.bound(req.Op)
+		if goesByTime && !isLateInItsDay(max(now, a.time)) && ls.leaveRoom(req.Sum()) && a.rejectSpending(req.Op, req.Sum()) == 0 {
+			return AgreedClock
+		}
+	case schema.Deposit:
 		_, ls := g.draft.accounts.withLimits(req.Account)
-		return ls.bound(req.Op) && !req.Resent
+		goesByTime = ls.bound(req.Op) && !req.Resent
 	case schema.SetAccountLimit:
 		_, ls := g.draft.accounts.withLimits(req.Account)
-		return ls.raisedBy(req)
+		goesByTime = ls.raisedBy(req, now)
 	case schema.SetAccountStatus:
-		return req.Status == schema.Open && slices.ContainsFunc(g.draft.stopsOf(req.Account).List(), func(s schema.Stop) bool { return s.Until != 0 })
+		goesByTime = req.Status == schema.Open && slices.ContainsFunc(g.draft.stopsOf(req.Account).List(), func(s schema.Stop) bool { return s.Until != 0 })
 	}
-	return false
+	if goesByTime {
+		return CheckedClock
+	}
+	return AnyClock
 }
 
 // LastOfDay is the end of a day in which no debit is provisional, since its bet might well be placed after midnight. It is
@@ -101,19 +131,6 @@ func (g Guard) TurnsOnClock(req *schema.Request) bool {
 const LastOfDay schema.Micros = 5e6
 
 func isLateInItsDay(t schema.Micros) bool { return t%schema.Day >= schema.Day-LastOfDay }
-
-// NeedsCheckedClock is TurnsOnClock for an owner that cannot tell whether it has been frozen, so that now may be too early.
-//
-// That does not matter to a debit which will be provisional. It would be accepted in any later period too, and if it is
-// counted in the wrong one, then its market does not place the bet, and the stake comes back. See schema.Verdict.EndDay.
-// No rejection is provisional, whatever its reason.
-func (g Guard) NeedsCheckedClock(req *schema.Request, now schema.Micros) bool {
-	if req.Op != schema.Debit {
-		return g.TurnsOnClock(req)
-	}
-	a, ls := g.draft.accounts.withLimits(req.Account)
-	return ls.bound(schema.Debit) && (isLateInItsDay(max(now, a.time)) || !ls.leaveRoom(req.Sum()) || a.rejectSpending(schema.Debit, req.Sum()) != 0)
-}
 
 // LimitsBets reports whether any limit counts an account's debits.
 func (g Guard) LimitsBets(account string) bool {
@@ -124,5 +141,5 @@ func (g Guard) LimitsBets(account string) bool {
 // MayLackDeposits reports whether a new deposit meets a limit whose count may have lost deposits that have yet to be sent again.
 func (g Guard) MayLackDeposits(req *schema.Request) bool {
 	f := &g.draft.ledger.Funds
-	return (f.onHold || f.reconciling) && g.TurnsOnClock(req)
+	return (f.onHold || f.reconciling) && g.ClockFor(req, 0) != AnyClock
 }

@@ -112,14 +112,20 @@ func TestOnlyMoneyOpensAnAccount(t *testing.T) {
 	}
 }
 
-func TestAnExclusionEndsAFreezeOnlyIfItNamesIt(t *testing.T) {
-	r := newReplica()
-	freeze := r.decide(t, setAccount("fraud", schema.Frozen, 0), 1)
-	if got := r.decide(t, setAccount("blind", schema.Excluded, 0), 1); got.Reason != schema.AccountFrozen {
-		t.Errorf("got %+v", got)
-	}
-	if got := r.decide(t, setAccount("named", schema.Excluded, freeze.Version), 1); got.Outcome != schema.Accepted {
-		t.Errorf("got %+v", got)
+func TestAFrozenCustomerIsExcludedAndStaysFrozen(t *testing.T) {
+	for _, version := range []uint64{0, 2} {
+		r := newReplica()
+		r.want(t, 0, cashier(schema.Deposit, "before", 5), 1)
+		freeze, exclusion := r.want(t, 0, setAccount("fraud", schema.Frozen, 0), 1), setAccount("self", schema.Excluded, version)
+		if !r.BeginDraft(2).Restricts(&exclusion) {
+			t.Error("a full disk would keep the exclusion out")
+		}
+		r.want(t, 0, exclusion, 1)
+		r.want(t, schema.AccountFrozen, cashier(schema.Deposit, "in", 5), 1)
+		r.want(t, schema.AccountFrozen, cashier(schema.Withdraw, "out", 5), 1)
+		r.want(t, 0, setAccount("cleared", schema.Open, freeze.Version), 1)
+		r.want(t, schema.AccountFrozen, debit("bet", 5, 0), 1)
+		r.want(t, 0, cashier(schema.Withdraw, "at-last", 5), 1)
 	}
 }
 

@@ -33,11 +33,15 @@ func standingOf(bet *schema.Record, released reading) standing {
 }
 
 // CanDecide reports whether memory has all that [Draft.Decide] needs for a request: its market, its account's
-// total on a capped market, and the bet that it names. If not, use a [Search]. A true answer holds until the
+// total on a capped market, and the bet that it names, or that bet's debit. If not, use a [Search]. A true answer holds until the
 // ledger next applies an entry, or is asked about another request.
 func (l *Ledger) CanDecide(req *schema.Request) bool {
 	if req.OnStatement() {
-		return l.draft != nil
+		if l.draft == nil {
+			return false
+		}
+		_, known := l.draft.recallDebit(req)
+		return known
 	}
 	b := l.bookOf(req.Market)
 	if b == nil || l.draft == nil {

@@ -12,7 +12,7 @@ import (
 //
 // The count is a sum of the entries since the limit was first set, or since its period began if that is later. An entry
 // belongs to the period that holds its DecidedAt. That never decreases along a statement, so no period comes
-// back, and a replica needs no clock to arrive at the owner's count. Guard.TurnsOnClock keeps a wrong clock out.
+// back, and a replica needs no clock to arrive at the owner's count. Guard.ClockFor keeps a wrong clock out.
 //
 // A cut applies at once. A rise applies from the time in its entry, so replicas need not agree on the cooling-off.
 
@@ -47,6 +47,9 @@ func (l *limit) period() schema.LimitPeriod { return schema.LimitPeriod(l.bits >
 func (l *limit) isRise() bool               { return l.bits&riseBit != 0 }
 func (l *limit) risesAt() schema.Micros     { return schema.Micros(l.used) }
 
+// isDue reports whether a rise that has yet to be applied is in force at a time.
+func (l *limit) isDue(now schema.Micros) bool { return l.risesAt() != 0 && l.risesAt() <= now }
+
 // from returns the position of the first entry that the count includes.
 func (l *limit) from() uint64 { return l.bits >> fromShift }
 
@@ -61,7 +64,7 @@ func (ls limits) advance(a *account, now schema.Micros) {
 	for i := range ls {
 		switch l := &ls[i]; {
 		case l.isRise():
-			if l.risesAt() != 0 && l.risesAt() <= now {
+			if l.isDue(now) {
 				ls[i-1].amount, l.used = l.amount, 0
 			}
 		case newDay && l.period().End(a.time) <= now:
@@ -93,7 +96,7 @@ func (l *limit) usedBy(rec *stored, gain int64) int64 {
 		return gain
 	case l.kind() == schema.DepositLimit, rec.Tagged == schema.KindCashier:
 		return 0
-	case rec.Tagged == schema.KindRefund && rec.refunds < l.from():
+	case rec.givesBackADebit() && rec.refunds < l.from():
 		return 0 // Its debit is in no count, or in an earlier period's. To give that back would let this period's be passed.
 	case l.kind() == schema.LossLimit, rec.Tagged == schema.KindDebit, rec.Tagged == schema.KindRefund:
 		return -gain
@@ -141,13 +144,19 @@ func amountOfLimit(t schema.LimitTerms, amount int64) int64 {
 	return amount
 }
 
-// raisedBy reports whether a SetAccountLimit asks for more than is in force.
-func (ls limits) raisedBy(req *schema.Request) bool {
-	i, found := ls.find(nameOfLimit(req.LimitTerms))
+// raisedBy reports whether a SetAccountLimit asks for more than is in force at a time.
+func (ls limits) raisedBy(req *schema.Request, now schema.Micros) bool {
+	name := nameOfLimit(req.LimitTerms)
+	i, found := ls.find(name)
+	if rise, hasRise := ls.find(name | riseBit); hasRise && ls[rise].isDue(now) {
+		i = rise
+	}
 	return found && amountOfLimit(req.LimitTerms, req.Amount) > ls[i].amount
 }
 
-func passes(limit, used, amount int64) bool { return limit != schema.NoLimit && amount > limit-used }
+func passes(limit, used, amount int64) bool {
+	return limit != schema.NoLimit && amount > schema.RoomUnder(limit, used)
+}
 
 // forbid reports whether a deposit or a debit would pass a limit. The limits have been advanced to its time.
 func (ls limits) forbid(op schema.Op, amount int64) bool {

@@ -104,6 +104,7 @@ func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Mic
 	} else {
 		rec.Record = a.next(req.Key, req.Amount, now)
 		rec.TakeTerms(req)
+		rec.refunds, _ = d.recallDebit(req)
 	}
 	rec.Rebuilt = true
 	toward := -a.balance

@@ -16,7 +16,7 @@ import (
 
 // stopping is what a change of status meets, at a market or an account.
 type stopping struct {
-	// inForce is oldest first. No exclusion begins during a freeze, so the last is also the strictest, and gives the status.
+	// inForce is oldest first, except that exclusions come before freezes. So the last is the strictest, and gives the status.
 	inForce []schema.Stop
 	version uint64
 	raised  uint64 // What halts and new generations have added to the version.
@@ -113,7 +113,11 @@ func (s stopping) after(rec *schema.Record) schema.Stops {
 	if !rec.Begins {
 		return schema.StopsOf(left)
 	}
-	left = append(left, schema.Stop{
+	place := len(left)
+	for rec.Status == schema.Excluded && place > 0 && left[place-1].Status == schema.Frozen {
+		place--
+	}
+	left = slices.Insert(left, place, schema.Stop{
 		Version: rec.Version, Status: rec.Status, Blanket: rec.Blanket,
 		RequestID: rec.RequestID, AskedBy: rec.AskedBy, Since: rec.DecidedAt, Until: rec.Until, Raised: s.raised,
 	})

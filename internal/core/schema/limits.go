@@ -82,7 +82,15 @@ type Limit struct {
 }
 
 // Left returns the most that the limit would let through.
-func (l Limit) Left() int64 { return max(l.Amount-l.Used, 0) }
+func (l Limit) Left() int64 { return RoomUnder(l.Amount, l.Used) }
+
+// RoomUnder returns what a count leaves of a limit. Winnings add to that, but a limit of zero is a customer's way to stop.
+func RoomUnder(limit, used int64) int64 {
+	if limit == 0 {
+		return 0
+	}
+	return max(limit-used, 0)
+}
 
 func (r *Request) validateLimit() error {
 	switch {

@@ -41,8 +41,8 @@ func (r *Request) NeedsAccount() bool {
 // Debited reports whether this is a funded bet whose account has answered, whether or not it could pay.
 func (r *Request) Debited() bool { return r.Op == Place && r.Heard.Outcome != 0 }
 
-// Spends reports whether the request takes money from a funded account's balance.
-func (r *Request) Spends() bool { return r.Op == Withdraw || r.Op == Debit }
+// MeetsBalance reports whether the request's answer may turn on a funded account's balance.
+func (r *Request) MeetsBalance() bool { return r.Op == Withdraw || r.Op == Debit || r.Op == Deposit }
 
 // Sum returns the money that an entry on a statement asks to move.
 func (r *Request) Sum() int64 {

@@ -273,7 +273,7 @@ func (c *calls) decideOwn(q *queued) {
 // decide has a request decided, or sets it aside until it can be. Its call waits at from.
 func (c *calls) decide(q *queued, from topology.NodeID) {
 	switch req := &q.Request; {
-	case req.Spends() && c.host.mustWait(req):
+	case req.MeetsBalance() && c.host.mustWait(req):
 		c.parked.add(c, req, from)
 	case c.host.needsClockCheck(req) && !c.timedBets.checked(c, q.arrival):
 		c.timedBets.addOne(c, q, from)

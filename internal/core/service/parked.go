@@ -13,8 +13,8 @@ import (
 // maxParkedPerAccount keeps one account from taking every place, and bounds the cost of looking through its requests.
 const maxParkedPerAccount = 4 << 10
 
-// parked holds, at an owner, the debits and withdrawals whose accounts are short only by open debits.
-// Any of those may yet be refunded, so it is too soon to reject the request.
+// parked holds, at an owner, the requests whose answers turn on their accounts' open debits.
+// Any of those may yet be refunded, so it is too soon to decide. See Draft.MustWait.
 //
 // A request that the account can pay for never waits behind these. If it did, one debit that is open
 // on a stopped shard would slow the account's bets on every other. The price is that a parked request
@@ -88,7 +88,7 @@ func (p *parked) sift(c *calls, l *line) (leaving []queued) {
 		case !c.host.mustWait(&q.Request):
 			leaving = append(leaving, *q)
 		case c.now.Since(q.since) >= parkFor:
-			c.refuse(q, call.Unavailable, "the account can pay only if some of its earlier bets are refunded, and those are still undecided")
+			c.refuse(q, call.Unavailable, "the answer turns on whether some of the account's earlier bets are refunded, and those are still undecided")
 		default:
 			staying = append(staying, *q)
 		}

@@ -69,7 +69,7 @@ var policies = [schema.Ops]policy{
 
 	schema.Deposit:          {yields: true, allowed: both(knowsTheTime, both(hasEveryDeposit, hasRoomForAccount)), whileOpen: paceOpening, whileClosed: refuseBet},
 	schema.Withdraw:         {yields: true, allowed: both(notOnHold, both(mayWithdraw, hasRoomForAccount)), whileClosed: refuseBet},
-	schema.SetAccountStatus: {urgent: true, flow: vital, allowed: both(knowsTheTime, hasRoomForAccount), whileClosed: rationAccountChange},
+	schema.SetAccountStatus: {urgent: true, flow: vital, allowed: both(knowsTheTime, both(keepsTheFreeze, hasRoomForAccount)), whileClosed: rationAccountChange},
 	// A limit is not urgent: there may be millions, and all that one bounds stops when bets do.
 	schema.SetAccountLimit: {yields: true, allowed: both(knowsTheTime, hasRoomForAccount), whileOpen: paceOpening, whileClosed: refuseBet},
 	// There is one for each generation, so it needs no ration.

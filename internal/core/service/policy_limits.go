@@ -15,15 +15,26 @@ const limitsSince protocol.Version = 14
 var (
 	noAgreedPeriod  = &Refusal{Code: call.Unavailable, Detail: "a shard's owner cannot judge the account's limits or its exclusion, because no majority agrees with its clock"}
 	debitsDayIsOver = &Refusal{Code: call.Unavailable, Detail: "the account's limits counted this bet in a day that is over, so it is about to be aborted: send it again to learn that"}
+	frozenInUpgrade = &Refusal{Code: call.Unavailable, Detail: "the account is frozen, and can be excluded too only once every node has been upgraded: send this again"}
 	depositsOnHold  = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, a limit may lack lost deposits until the operator has run `homeward books resend`: send this again"}
 )
 
 func (sv *Service) safeguards() ledger.Safeguards {
-	return ledger.Safeguards{CoolingOff: sv.cfg.CoolingOff, ExcludedMayDeposit: sv.cfg.Protocol != nil && sv.cfg.Protocol() < limitsSince}
+	return ledger.Safeguards{CoolingOff: sv.cfg.CoolingOff, ExcludedMayDeposit: before(sv, limitsSince), Before15: before(sv, 15)}
+}
+
+// before reports whether a protocol has yet to come into force, as far as this node knows.
+func before(sv *Service, v protocol.Version) bool {
+	return sv.cfg.Protocol != nil && sv.cfg.Protocol() < v
+}
+
+// keepsTheFreeze holds back an exclusion by which a replica of protocol 14 would end a freeze.
+func keepsTheFreeze(sv *Service, req *schema.Request) *Refusal {
+	return unless(!before(sv, 15) || !ledger.GuardOf(sv.draft).ExcludesTheFrozen(req), frozenInUpgrade)
 }
 
 func knowsTheTime(sv *Service, req *schema.Request) *Refusal {
-	return unless(sv.intake.agreed || !ledger.GuardOf(sv.draft).TurnsOnClock(req), noAgreedPeriod)
+	return unless(sv.intake.agreed || ledger.GuardOf(sv.draft).ClockFor(req, sv.intake.now) == ledger.AnyClock, noAgreedPeriod)
 }
 
 func hasEveryDeposit(sv *Service, req *schema.Request) *Refusal {
@@ -38,7 +49,7 @@ func hasEveryDeposit(sv *Service, req *schema.Request) *Refusal {
 func (sv *Service) needsFreshTime(req *schema.Request) bool {
 	switch guard := ledger.GuardOf(sv.draft); {
 	case req.Op != schema.Place:
-		return guard.NeedsCheckedClock(req, sv.now.Wall)
+		return guard.ClockFor(req, sv.now.Wall) == ledger.CheckedClock
 	case req.NeedsDebit(): // Its debit is to be decided with it. See one_trip.go.
 		return guard.LimitsBets(req.Account)
 	}

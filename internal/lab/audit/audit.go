@@ -98,7 +98,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	a := &auditor{Options: o, cluster: c, sent: sent, report: report, reported: time.Now()}
-	a.mayRefusePlain = sync.OnceValue(func() bool { return o.MayRefusePlain && c.mayHaveHadDeposit(ctx) })
+	a.mayRefusePlain = sync.OnceValue(func() bool { return o.MayRefusePlain && c.past(ctx).mayHaveHadDeposit() })
+	a.protocol14Until = sync.OnceValue(func() int64 { return c.past(ctx).protocol14Until() })
 	if err := a.run(ctx); err != nil {
 		return nil, err
 	}
@@ -121,7 +122,8 @@ type auditor struct {
 	sent    *traffic
 	placed  placements
 
-	mayRefusePlain func() bool
+	mayRefusePlain  func() bool
+	protocol14Until func() int64
 
 	mu       sync.Mutex
 	report   *Report
@@ -203,7 +205,7 @@ func (a *auditor) count(b *book) {
 }
 
 func (a *auditor) newBook(id history.Book, requests []ref) *book {
-	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial, mayRefusePlain: a.mayRefusePlain}
+	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial, mayRefusePlain: a.mayRefusePlain, protocol14Until: a.protocol14Until}
 }
 
 // book is the audit of one market's ledger, or of one account's statement.
@@ -231,5 +233,6 @@ type book struct {
 	bets                 int64
 	deposited, withdrawn int64
 
-	mayRefusePlain func() bool // See Options.
+	mayRefusePlain  func() bool  // See Options.
+	protocol14Until func() int64 // See past.
 }

@@ -21,6 +21,7 @@ type limit struct {
 	from  uint64    // and the position of its first entry that counts.
 	used  int64
 	doubt int64 // The part of used that is refunded further on.
+	older int64 // What releases of older bets have taken from used, if protocol 14 was still in force for them.
 }
 
 type limits []limit
@@ -46,21 +47,31 @@ func (ls limits) reach(entry *history.Record) {
 			l.Amount, l.risesAt = l.risesTo, 0
 		}
 		if began := l.periodAt(entry.DecidedAt); !began.Equal(l.began) {
-			l.began, l.from, l.used, l.doubt = began, entry.Position, 0, 0
+			l.began, l.from, l.used, l.doubt, l.older = began, entry.Position, 0, 0, 0
 		}
 	}
 }
 
 // passedBy reports whether a deposit or a debit would pass a limit, and whether it would even without the debits that are later refunded.
-func (ls limits) passedBy(entry *history.Record) (passed, surely bool) {
+func (b *book) passedBy(ls limits, entry *history.Record) (passed, surely bool) {
 	for i := range ls {
 		l := &ls[i]
 		forDeposits := l.is(homewardv1.LimitKind_LIMIT_KIND_DEPOSIT)
 		if judges := entry.Line == history.Deposited && forDeposits || entry.Line == history.Debit && !forDeposits; judges && l.Amount != history.Lifted {
-			passed, surely = passed || entry.Amount > l.Amount-l.used, surely || entry.Amount > l.Amount-l.used+l.doubt
+			used := l.used
+			if entry.Outcome != history.Accepted {
+				used += l.older
+			}
+			passed = passed || entry.Amount > l.Amount-used || l.Amount == 0 && (entry.Outcome != history.Accepted || !b.mayBeOf14(entry))
+			surely = surely || entry.Amount > l.Amount-used+l.doubt || l.Amount == 0
 		}
 	}
 	return passed, surely
+}
+
+// mayBeOf14 reports whether an entry may have been decided by the rules of protocol 14.
+func (b *book) mayBeOf14(entry *history.Record) bool {
+	return b.protocol14Until != nil && entry.DecidedAt <= b.protocol14Until()
 }
 
 // paysOnlyADebt reports whether an entry is a deposit that leaves, or would have left, nothing to spend.
@@ -76,7 +87,7 @@ func (b *book) checkLimits(ls limits, entry *history.Record) limits {
 	if len(ls) == 0 && entry.Reason != accountLimit {
 		return ls
 	}
-	passed, surely := ls.passedBy(entry)
+	passed, surely := b.passedBy(ls, entry)
 	if paysOnlyADebt(entry) {
 		passed, surely = false, false
 	}
@@ -108,7 +119,12 @@ func (b *book) countAgainst(l *limit, entry *history.Record) {
 			l.used, l.doubt = l.used-entry.Amount, l.doubt-entry.Amount
 		}
 	case onLoss && entry.Line == history.Credit:
-		l.used -= entry.Amount
+		debit := b.find(history.Key{Market: entry.Market, Account: entry.Account, RequestID: entry.Details.Unpack().BetRequestID})
+		if entry.Kind != history.KindRelease || debit == nil || debit.Position >= l.from {
+			l.used -= entry.Amount
+		} else if b.mayBeOf14(entry) {
+			l.used, l.older = l.used-entry.Amount, l.older+entry.Amount
+		}
 	case onLoss && entry.Line == history.Reversed:
 		l.used += entry.Amount
 	}

@@ -89,6 +89,7 @@ type state struct {
 	hidden  bool  // A freeze overwrote an exclusion before that, which is left when the last of the others ends.
 	// safeguarded means that an entry has shown protocol 14 to be in force. Before that, an excluded customer could deposit.
 	safeguarded bool
+	frozenAt14  bool // The exclusion that meets this state may go by protocol 14, where it ends a freeze or is rejected.
 	overLimit   bool // The deposit or the debit that meets this state would pass a limit.
 	payouts     int  // Those that have not been reversed.
 	voided      bool

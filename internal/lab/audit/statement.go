@@ -18,7 +18,8 @@ func (b *book) replayStatement() {
 		b.checkPlace(i)
 		ls.reach(entry)
 		met := now
-		met.overLimit, _ = ls.passedBy(entry)
+		met.overLimit, _ = b.passedBy(ls, entry)
+		met.frozenAt14 = now.status == history.Frozen && entry.Status == history.Excluded && !joinsStops(entry) && b.mayBeOf14(entry)
 		b.checkEntry(entry, met, returning)
 		ls = b.checkLimits(ls, entry)
 		now = now.afterEntry(entry)
@@ -60,10 +61,12 @@ func (b *book) checkEntry(entry *history.Record, now state, returning int64) {
 		b.check(Freezes, !now.stops(entry) || entry.Outcome != history.Accepted, why)
 		b.check(Overdraft, moved(entry) <= max(now.funds, 0), why)
 	}
-	if entry.Reason == insufficientFunds {
-		b.check(TrueShortage, entry.Amount > now.funds+returning, func() string {
-			return fmt.Sprintf("%s, and %d more was about to be refunded", why(), returning)
-		})
+	whyShort := func() string { return fmt.Sprintf("%s, and %d more was about to be refunded", why(), returning) }
+	switch {
+	case entry.Reason == insufficientFunds:
+		b.check(TrueShortage, entry.Amount > now.funds+returning, whyShort)
+	case takes(entry) && entry.Reason == accountFrozen && !now.stops(entry):
+		b.check(TrueShortage, now.funds+returning < 0 || b.mayBeOf14(entry), whyShort)
 	}
 }
 
@@ -97,7 +100,7 @@ func (s state) explainsEntry(entry *history.Record) bool {
 		}
 		freezes := s.inForce.count(func(o *stop) bool { return o.status == history.Frozen })
 		stale := when(entry.MarketVersion != 0 && entry.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED)
-		liftsFreeze := s.status == history.Frozen && entry.Status == history.Excluded && (entry.MarketVersion == 0 || freezes > 1)
+		liftsFreeze := s.frozenAt14 && (entry.MarketVersion == 0 || freezes > 1)
 		against := stale | when(liftsFreeze, homewardv1.Reason_REASON_ACCOUNT_FROZEN)
 		return named && entry.Amount == 0 && against.allow(entry) && (against != 0 || entry.Version == s.version+1 && s.keepsStops(entry))
 	case history.Claimed:
@@ -119,9 +122,11 @@ func (s state) afterEntry(entry *history.Record) state {
 	case takes(entry), entry.Line == history.Reversed:
 		s.funds -= moved(entry)
 	case entry.Line == history.StatusChanged && entry.Outcome == history.Accepted:
-		s.status = entry.Status
-		s.version = entry.Version
 		s = s.afterStatus(entry)
+		s.status, s.version = entry.Status, entry.Version
+		if s.inForce != nil {
+			s.status = s.inForce.status
+		}
 	default:
 		s.funds += moved(entry)
 	}

@@ -39,10 +39,15 @@ func (s *stop) count(fits func(*stop) bool) (n int) {
 
 // find returns the stop that a record's EndsStop means, or nil.
 func (s *stop) find(version uint64) *stop {
-	for s != nil && s.version != version && s.version != 0 {
-		s = s.older
+	var unnamed *stop
+	for ; s != nil; s = s.older {
+		if s.version == version {
+			return s
+		} else if s.version == 0 {
+			unnamed = s
+		}
 	}
-	return s
+	return unnamed
 }
 
 // replace returns the list with another tail from one of its stops on.
@@ -69,7 +74,11 @@ func (s *stop) after(rec *history.Record, met int) *stop {
 	if !rec.BeginsStop {
 		return s
 	}
-	s = &stop{version: rec.Version, status: rec.Status, blanket: rec.Blanket, askedBy: rec.AskedBy, series: seriesOf(rec), met: met, older: s}
+	older := s
+	for rec.Status == history.Excluded && older != nil && older.status == history.Frozen { // It stands behind them.
+		older = older.older
+	}
+	s = s.replace(older, &stop{version: rec.Version, status: rec.Status, blanket: rec.Blanket, askedBy: rec.AskedBy, series: seriesOf(rec), met: met, older: older})
 	if s.count(func(*stop) bool { return true }) <= stopsKeptApart {
 		return s
 	}
@@ -103,7 +112,7 @@ func (s state) explainsReopen(rec *history.Record) bool {
 	named := newest.find(rec.MarketVersion)
 	certain := named != nil && named.version != 0
 	switch {
-	case rec.MarketVersion == s.version && unlike == 0:
+	case rec.MarketVersion == s.version && unlike == 0 && !(certain && named.status != newest.status):
 		named, certain = newest, true
 	case rec.EndsStop != 0 && rec.EndsStop <= s.leaps && rec.MarketVersion > s.version: // A list gave it a new name after a loss.
 		named = newest.find(rec.EndsStop)
@@ -123,6 +132,9 @@ func (s state) explainsReopen(rec *history.Record) bool {
 	return rec.EndsStop != 0 && newest.find(rec.EndsStop) == named && rec.Status == newest.replace(named, named.older).status
 }
 
+// joinsStops reports whether a record begins a stop, and ends none.
+func joinsStops(rec *history.Record) bool { return rec.BeginsStop && rec.EndsStop == 0 }
+
 // keepsStops reports whether an accepted suspension, exclusion or freeze leaves alone those that it may not replace.
 func (s state) keepsStops(rec *history.Record) bool {
 	if rec.EndsStop == 0 {
@@ -134,7 +146,7 @@ func (s state) keepsStops(rec *history.Record) bool {
 	}
 	own := newest.series == seriesOf(rec) && (newest.askedBy == rec.AskedBy || newest.askedBy == "")
 	renews := rec.Blanket && newest.blanket && !newest.mixed && own
-	thaws := rec.Status == history.Excluded && newest.status == history.Frozen
+	thaws := s.frozenAt14
 	return renews || thaws
 }
 

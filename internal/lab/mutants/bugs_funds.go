@@ -42,8 +42,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: reject what open debits could pay for exactly", "core/ledger/account.go",
-		"amount-a.balance <= a.held",
-		"amount-a.balance < a.held",
+		"amount <= a.balance+a.held",
+		"amount < a.balance+a.held",
 	},
 	{
 		"Funds: park no withdrawal", "core/schema/request_funds.go",
@@ -98,18 +98,18 @@ var fundsBugs = []bug{
 	// Statuses, deposits and withdrawals.
 	{
 		"Funds: let a withdrawal pass a freeze", "core/ledger/account.go",
-		"case a.frozen(), a.status",
-		"case a.frozen() && op == schema.Debit, a.status",
+		"return a.status == schema.Frozen ||",
+		"return a.status == schema.Frozen && op == schema.Debit ||",
 	},
 	{
 		"Funds: let a bet pass a self-exclusion", "core/ledger/account.go",
-		", a.status == schema.Excluded && op == schema.Debit:",
-		":",
+		" || a.status == schema.Excluded && op == schema.Debit",
+		"",
 	},
 	{
 		"Funds: keep an excluded customer's money", "core/ledger/account.go",
-		"a.status == schema.Excluded && op == schema.Debit:",
-		"a.status == schema.Excluded:",
+		"a.status == schema.Excluded && op == schema.Debit",
+		"a.status == schema.Excluded",
 	},
 	{
 		"Funds: let a late reopen end a later exclusion", "core/ledger/stops.go",

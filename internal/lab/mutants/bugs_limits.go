@@ -11,8 +11,8 @@ var limitsBugs = []bug{
 	},
 	{
 		"Limits: let a refund count", "core/ledger/limits.go",
-		"rec.Tagged == schema.KindRefund && rec.refunds < l.from()",
-		"rec.Tagged == schema.KindRefund",
+		"rec.givesBackADebit() && rec.refunds < l.from()",
+		"rec.givesBackADebit()",
 	},
 	{
 		"Limits: give back a debit that no count has", "core/ledger/limits.go",
@@ -41,7 +41,7 @@ var limitsBugs = []bug{
 	},
 	{
 		"Limits: judge by a clock that no majority agrees with", "core/service/policy_limits.go",
-		"sv.intake.agreed || !ledger.GuardOf(sv.draft).TurnsOnClock(req)",
+		"sv.intake.agreed || ledger.GuardOf(sv.draft).ClockFor(req, sv.intake.now) == ledger.AnyClock",
 		"true",
 	},
 	{
@@ -61,17 +61,17 @@ var limitsBugs = []bug{
 	},
 	{
 		"Limits: reject a bet by a clock that was frozen", "core/ledger/draft_limits.go",
-		" || !ls.leaveRoom(req.Sum())",
+		" && ls.leaveRoom(req.Sum())",
 		"",
 	},
 	{
 		"Limits: trust a frozen clock in the last of a day", "core/ledger/draft_limits.go",
-		"isLateInItsDay(max(now, a.time)) || ",
-		"a.time < 0 || ",
+		"!isLateInItsDay(max(now, a.time)) && ",
+		"",
 	},
 	{
 		"Limits: begin a cooling-off by a clock that was frozen", "core/service/policy_limits.go",
-		"return guard.NeedsCheckedClock(req, sv.now.Wall)",
+		"return guard.ClockFor(req, sv.now.Wall) == ledger.CheckedClock",
 		"return false",
 	},
 }

@@ -24,6 +24,9 @@ type allowance struct {
 	before  int64      // The amount before that.
 }
 
+// passes reports whether an amount would take a count past a limit. Zero allows nothing, whatever has been won.
+func passes(limit, used, amount int64) bool { return limit == 0 || used+amount > limit }
+
 func periodHolding(period schema.LimitPeriod, at schema.Micros) string {
 	t := time.UnixMicro(int64(at)).UTC()
 	if period == schema.Weekly {
@@ -34,8 +37,9 @@ func periodHolding(period schema.LimitPeriod, at schema.Micros) string {
 
 // allowancesAt returns the limits that are in force at a time, which is no earlier than any of the entries.
 func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
-	byName := map[int]*allowance{}
+	byName, debited := map[int]*allowance{}, map[schema.Key]bool{}
 	for _, line := range lines {
+		debited[line.Key] = line.Kind() == schema.KindDebit
 		name := 10*int(line.LimitKind) + int(line.LimitPeriod)
 		if line.Op == schema.SetAccountLimit && byName[name] == nil && !line.Lifts {
 			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}}
@@ -45,7 +49,7 @@ func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
 		}
 		for _, a := range byName {
 			if line.gain() != 0 && periodHolding(a.Period, line.DecidedAt) == periodHolding(a.Period, at) {
-				a.count(line.posting)
+				a.count(line.posting, debited)
 			}
 		}
 	}
@@ -77,7 +81,10 @@ func (a *allowance) change(rec *schema.Record) {
 	}
 }
 
-func (a *allowance) count(p *posting) {
+// count takes the keys of all the statement's debits so far.
+func (a *allowance) count(p *posting, debited map[schema.Key]bool) {
+	released := schema.Key{Market: p.Market, Account: p.Account, RequestID: p.BetRequestID, Tagged: schema.KindDebit}
+	isReleased := func(debit *posting) bool { return debit.Key == released }
 	switch kind := p.Kind(); {
 	case a.Kind == schema.DepositLimit:
 		if p.Op == schema.Deposit {
@@ -89,6 +96,7 @@ func (a *allowance) count(p *posting) {
 		if i := slices.IndexFunc(a.counted, func(debit *posting) bool { return debit.Key == p.As(schema.KindDebit) }); i >= 0 {
 			a.Used, a.counted = a.Used-p.Amount, slices.Delete(a.counted, i, i+1)
 		}
+	case kind == schema.KindReleaseCredit && debited[released] && !slices.ContainsFunc(a.counted, isReleased): // Its bet is from before the count.
 	case a.Kind == schema.LossLimit && kind != schema.KindCashier:
 		a.Used -= p.gain()
 	}
@@ -105,7 +113,7 @@ func (ref *referee) judging(p *posting, at schema.Micros) []*allowance {
 }
 
 func (ref *referee) passesALimit(p *posting) bool {
-	return slices.ContainsFunc(ref.judging(p, p.DecidedAt), func(a *allowance) bool { return a.Used+p.Amount > a.Amount })
+	return slices.ContainsFunc(ref.judging(p, p.DecidedAt), func(a *allowance) bool { return passes(a.Amount, a.Used, p.Amount) })
 }
 
 // endOfExclusion returns the time before which a reopen may not end the stop that it names, or zero.
@@ -166,7 +174,7 @@ func (ref *referee) checkLimitIsMet(p *posting, judging []*allowance) {
 				atLeast -= debit.Amount
 			}
 		}
-		if atLeast+p.Amount > a.Amount {
+		if passes(a.Amount, atLeast, p.Amount) {
 			return
 		}
 	}

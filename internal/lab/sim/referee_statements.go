@@ -80,8 +80,8 @@ func (m *moneyLog) enter(p *posting, held int64) {
 	line.leastHeld += held
 	line.mostHeld = line.leastHeld
 	if p.Op == schema.SetAccountStatus && p.Outcome == schema.Accepted {
-		line.status = p.Status
 		line.stops, _ = line.stops.after(&p.Record)
+		line.status = line.stops.status()
 		line.changes++
 	}
 	s.lines = append(s.lines, line)
@@ -146,9 +146,6 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 	bets, setsStatus := p.Kind() == schema.KindDebit, p.Op == schema.SetAccountStatus
 	spends := bets || p.Op == schema.Withdraw
 	version := 1 + before.changes + ref.money.leaps
-	// An excluded account may withdraw, so a customer must not be able to swap a freeze for that.
-	seesEveryFreeze := p.MarketVersion != 0 && before.stops.count(schema.Frozen) == 1
-	liftsAFreezeUnseen := !seesEveryFreeze && statusAskedBy(&p.Record) == schema.Excluded && before.status == schema.Frozen
 	// No version from before a loss ends a stop.
 	endsItsStop := before.stops.areNamedBy(&p.Record) && p.MarketVersion > ref.money.leaps
 	if setsStatus && p.Outcome == schema.Accepted {
@@ -160,13 +157,20 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 	var want schema.Reason
 	check := statementsAddUp
 	switch {
-	case spends && before.shownStatus() == schema.Frozen, bets && before.status == schema.Excluded:
+	case spends && before.status == schema.Frozen, bets && before.status == schema.Excluded:
 		want, check = schema.AccountFrozen, freezesHold
 		ref.reach(FrozenOut)
+	case spends && before.balance < 0:
+		want, check = schema.AccountFrozen, freezesHold
+		ref.reach(FrozenOut)
+		ref.checkShortfall(p, before, 0)
 	case spends && before.balance < p.Amount:
 		want, check = schema.InsufficientFunds, noOverdraft
-		ref.checkShortfall(p, before)
+		ref.checkShortfall(p, before, p.Amount)
 	case p.Op == schema.Deposit && p.Amount <= -before.balance: // It only pays a debt.
+		if before.stops.count(schema.Excluded) > 0 || ref.passesALimit(p) {
+			ref.checkShortfall(p, before, 1-p.Amount)
+		}
 	case p.Op == schema.Deposit && before.stops.count(schema.Excluded) > 0:
 		want, check = schema.AccountFrozen, freezesHold
 	case ref.passesALimit(p):
@@ -179,8 +183,6 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 		check = rejectionsAreTrue
 	case setsStatus && p.MarketVersion != 0 && p.MarketVersion != version && !endsItsStop:
 		want, check = schema.VersionChanged, freezesHold
-	case setsStatus && liftsAFreezeUnseen:
-		want, check = schema.AccountFrozen, freezesHold
 	case setsStatus && p.Version != version+1:
 		ref.fail(freezesHold, "%v takes version %d to %d", p, version, p.Version)
 	case p.Op == schema.Deposit && p.Amount > ref.roomForDeposit(p.Amount):
@@ -191,16 +193,16 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 	}
 }
 
-// checkShortfall requires that the account would still be short if it got back all that is held
+// checkShortfall requires that the account would still be short of a sum if it got back all that is held
 // for bets which are not yet accepted for good.
-func (ref *referee) checkShortfall(p *posting, before standing) {
+func (ref *referee) checkShortfall(p *posting, before standing, sum int64) {
 	atBest := before.balance
 	for _, debit := range ref.money.open {
 		if debit.Kind() == schema.KindDebit && debit.Account == p.Account && ref.released(debit.Mirror()).gain() == 0 {
 			atBest -= debit.gain()
 		}
 	}
-	if p.Outcome == schema.Rejected && atBest >= p.Amount {
+	if !p.Resent && atBest >= sum {
 		ref.fail(rejectionsAreTrue, "%v comes when the account has %d, and %d with what may be refunded", p, before.balance, atBest)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// stopsInForce holds the records of a market's suspensions, or of an account's exclusions and freezes, oldest first.
+// stopsInForce holds the records of a market's suspensions, or of an account's exclusions and freezes, oldest first and freezes last.
 type stopsInForce []*schema.Record
 
 // statusAskedBy tells a reopen that left other stops in force from a new stop.
@@ -47,7 +47,7 @@ func (s stopsInForce) after(rec *schema.Record) (_ stopsInForce, fits bool) {
 	case asked == schema.Open: // It names the current version.
 		s = s[:max(len(s)-1, 0)]
 	case rec.OnStatement() && asked == schema.Excluded && s.count(schema.Frozen) > 0:
-		s = append(s[:len(s)-1], rec) // In the place of the freeze.
+		s, fits = slices.Insert(s, s.count(schema.Excluded), rec), rec.Ends == 0 // Behind the freezes, which stay.
 	default:
 		s = append(s, rec)
 	}
@@ -56,8 +56,13 @@ func (s stopsInForce) after(rec *schema.Record) (_ stopsInForce, fits bool) {
 			s = slices.Replace(s, i-1, i+1, &schema.Record{Status: s[i].Status, Until: max(s[i-1].Until, s[i].Until)})
 		}
 	}
+	return s, fits || rec.Status == s.status()
+}
+
+// status returns that of the strictest stop.
+func (s stopsInForce) status() schema.Status {
 	if len(s) == 0 {
-		return nil, rec.Status == schema.Open
+		return schema.Open
 	}
-	return s, rec.Status == s[len(s)-1].Status
+	return s[len(s)-1].Status
 }

@@ -31,7 +31,7 @@ func limitsOf(entries []schema.Record, now schema.Micros) (all []schema.Limit) {
 	for kind := schema.DepositLimit; kind <= schema.LossLimit; kind++ {
 		for period := schema.Daily; period <= schema.Monthly; period++ {
 			if l, first := limitOf(entries, kind, period, now); first >= 0 {
-				l.Used = usedOf(l, entries[first:], now)
+				l.Used = usedOf(l, entries, first, now)
 				all = append(all, l)
 			}
 		}
@@ -67,14 +67,18 @@ func limitOf(entries []schema.Record, kind schema.LimitKind, period schema.Limit
 	return l, first
 }
 
-func usedOf(l schema.Limit, entries []schema.Record, now schema.Micros) (used int64) {
-	period, refunded := periodOf(l.Period, now), map[schema.Key]bool{}
-	for _, e := range slices.Backward(entries) {
-		if periodOf(l.Period, e.DecidedAt) != period {
-			break
-		}
+func usedOf(l schema.Limit, entries []schema.Record, first int, now schema.Micros) (used int64) {
+	for first < len(entries) && periodOf(l.Period, entries[first].DecidedAt) != periodOf(l.Period, now) {
+		first++
+	}
+	isOfAnEarlierBet := func(credit schema.Record) bool {
+		debit := schema.Key{Market: credit.Market, Account: credit.Account, RequestID: credit.BetRequestID, Tagged: schema.KindDebit}
+		return slices.ContainsFunc(entries[:first], func(e schema.Record) bool { return e.Key == debit })
+	}
+	refunded := map[schema.Key]bool{}
+	for _, e := range slices.Backward(entries[first:]) {
 		switch {
-		case e.Outcome != schema.Accepted:
+		case e.Outcome != schema.Accepted, e.Tagged == schema.KindReleaseCredit && isOfAnEarlierBet(e):
 		case l.Kind == schema.DepositLimit:
 			if e.Op == schema.Deposit {
 				used += e.Amount
@@ -95,7 +99,9 @@ func usedOf(l schema.Limit, entries []schema.Record, now schema.Micros) (used in
 	return used
 }
 
-func over(limit, used, amount int64) bool { return limit != schema.NoLimit && used+amount > limit }
+func over(limit, used, amount int64) bool {
+	return limit == 0 || limit != schema.NoLimit && used+amount > limit
+}
 
 func passesALimit(entries []schema.Record, op schema.Op, amount int64, now schema.Micros) bool {
 	return slices.ContainsFunc(limitsOf(entries, now), func(l schema.Limit) bool {

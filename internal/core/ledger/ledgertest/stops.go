@@ -43,7 +43,9 @@ func (b *stopBook) take(rec schema.Record, era uint64) {
 		return
 	}
 	begun.RequestID, begun.AskedBy, begun.Since, begun.Until = rec.RequestID, rec.AskedBy, rec.DecidedAt, rec.Until
-	b.stops = append(b.stops, begun)
+	if b.stops = append(b.stops, begun); rec.OnStatement() {
+		b.stops = append(b.with(schema.Excluded), b.with(schema.Frozen)...)
+	}
 	for i := 1; len(b.stops) > schema.MaxStops; i++ {
 		if older, newer := &b.stops[i-1], b.stops[i]; older.Status == newer.Status {
 			series := endOfID.ReplaceAllString(older.RequestID, "*")
