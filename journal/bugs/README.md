@@ -229,6 +229,7 @@ These, and all below, are mended.
 
 ## Stalls
 - [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
+- [The line took waiting for work](the-line-takes-waiting-for-work.md)
 - [With a region dead, a bet that was shed waited out its relay](a-shed-bet-waits-out-its-relay.md)
 - [A rebuild crawled beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
 - [A voter that had been vouched for was taken for a replaced machine](a-voter-that-went-back-needs-an-operator.md)

@@ -14,6 +14,7 @@ type Ticket struct {
 	Caller Caller
 	Tag    uint64 // Chosen by Caller, to match the answer to its call.
 	Pass   Pass
+	Aside  bool // The call has had its notice. See SetAside.
 }
 
 // Pass is what a write is given as it leaves the line of the node that it entered at. It goes back with the answer. Zero is none.

@@ -133,6 +133,14 @@ func (r Ref) Encoded() []byte {
 // Ticket is only for a call that was given to Add.
 func (r Ref) Ticket() Ticket { return r.Slab.stubs[r.index].Ticket }
 
+// SetAside marks the call's ticket, and reports whether it was unmarked.
+func (r Ref) SetAside() bool {
+	t := &r.Slab.stubs[r.index].Ticket
+	first := !t.Aside
+	t.Aside = true
+	return first
+}
+
 // Read overwrites c with the call.
 func (r Ref) Read(c *Call) {
 	s := r.Slab

@@ -14,8 +14,11 @@ const (
 	LacksStore   Subcode = iota + 1 // Only this market or account is stuck, because no store gives its old entries.
 	RetriesFirst                    // The shard is deciding again, and lets bets be sent again before it aborts them.
 	Mending                         // What the request needs is damaged, and has yet to be repaired.
+	// SetAside marks a notice, and not an answer: the write waits for something other than its shard's work, and
+	// needs its place in the window no longer. Its answer follows. No Caller is given one.
+	SetAside
 
-	lastSubcode = Mending
+	lastSubcode = SetAside
 )
 
 // Nodes of protocol 13 send no subcode, and go by these words instead. So the words are fixed for as long as that is spoken.

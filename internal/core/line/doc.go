@@ -15,6 +15,7 @@
 //
 //   - a write does not wait here while its shard keeps up;
 //   - a write never waits behind those of another shard or another priority, so no flood of bets holds up a stop;
+//   - a write that waits for anything but its shard's work, such as a store or an owner, holds no place;
 //   - one token's surge leaves every other at least an equal share of a shard, and one market's surge does so for its token's other markets;
 //   - a write is refused only if about [Longest] of work is ahead of it in its own queue, and then at once.
 //

@@ -44,7 +44,9 @@ type Statement struct {
 // Statement returns a token's.
 func (l *Line) Statement(token uint16) Statement {
 	unanswered := l.unanswered[token]
-	return Statement{l.allowanceOf(token), min(l.supply.Room, mostAllowed-unanswered), unanswered, l.silent}
+	// Writes that are set aside must not use up a stream's credits, any more than a window's places.
+	allowance := min(l.allowanceOf(token)+l.aside[token], mostAllowed)
+	return Statement{allowance, min(l.supply.Room, mostAllowed-unanswered), unanswered, l.silent}
 }
 
 // allowanceOf is the node's, unless a market of the token's floods a shard that has no room for so much. A stream's credits all
@@ -52,7 +54,7 @@ func (l *Line) Statement(token uint16) Statement {
 func (l *Line) allowanceOf(token uint16) int {
 	// A client keeps half of its credits for its other markets, and they must be able to grow.
 	const perWriteElsewhere = 3
-	room, elsewhere := l.supply.Allowance, l.unanswered[token]
+	room, elsewhere := l.supply.Allowance, l.unanswered[token]-l.aside[token]
 	for _, g := range l.supply.overloaded {
 		for q := range g.queues {
 			switch {

@@ -15,10 +15,12 @@ import (
 const (
 	// Longest is how much of a shard's work may wait for it, at its recent rate.
 	Longest = 2 * time.Second
-	// Patience is how long a write stays in the line if its shard slows down or stops after it has joined.
+	// Patience is how long a write stays in the line if its shard slows down after it has joined.
 	Patience = Longest * 3 / 2
 	// ClosingPatience takes its place once the node is stopping. It is enough for a burst that the shard can carry.
 	ClosingPatience = 200 * time.Millisecond
+	// longestFailover is how long a shard keeps its window without an owner. See gate.stopped.
+	longestFailover = 400 * time.Millisecond
 	// tidyEvery is how often queues that are idle are looked for.
 	tidyEvery = keepIdleFor / 4
 )
@@ -32,6 +34,7 @@ type Line struct {
 	unused  []call.Pass
 
 	unanswered map[uint16]int // By token.
+	aside      map[uint16]int // Those of them that hold no place. See SetAside.
 	borrowers  int
 	supply     supply
 	silent     []uint32
@@ -46,6 +49,20 @@ type batch struct {
 	leftAt     time.Duration
 	way        time.Duration // How long they should take if they meet no queue.
 	unanswered int
+}
+
+// answered frees the places of some of the batch's writes, of which so many got final answers, and learns from how long they took.
+func (b *batch) answered(now time.Duration, writes, final int) {
+	from, g := b.queue, b.queue.gate
+	from.add(0, -writes)
+	// The retry of a decided key never reaches the owner, and so says nothing of its queue. Nor does the wait for an owner.
+	if now-b.leftAt < g.path/2 || g.stopped(now) {
+		return
+	}
+	took := now - max(b.leftAt, g.ownedSince)
+	g.answered(now, took, b.way+queueingIf(g.overloaded), final)
+	from.spare.answered(now, g.horizon(), took-b.way, writes, final, from.floods(now))
+	g.overloaded = g.overloaded || from.spare.overloaded
 }
 
 // wayOf returns how long a slab's writes should take, if they meet no queue.
@@ -63,7 +80,7 @@ func (q *queue) wayOf(slab *call.Slab) time.Duration {
 
 // New is for a cluster of so many shards.
 func New(shards int) *Line {
-	return &Line{gates: make([][call.Priorities]gate, shards), unanswered: map[uint16]int{}, borrowers: 1, supply: supplyOf(nil)}
+	return &Line{gates: make([][call.Priorities]gate, shards), unanswered: map[uint16]int{}, aside: map[uint16]int{}, borrowers: 1, supply: supplyOf(nil)}
 }
 
 // Join puts a write at the end of its queue, or else returns its refusal. alone says that it came in no batch.
@@ -91,7 +108,7 @@ func (l *Line) Close() { l.closing = true }
 func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*call.Slab, *call.Answer)) []*call.Slab {
 	l.now, l.borrowers = now, 0
 	for _, g := range l.open {
-		if g.unanswered() > g.earned()+unproven/len(l.gates) {
+		if g.unanswered() > g.earned()+unproven/len(l.gates) && !g.stopped(now) {
 			l.borrowers++
 		}
 	}
@@ -163,15 +180,31 @@ func (l *Line) tidy() {
 	for token, writes := range l.unanswered {
 		if writes == 0 {
 			delete(l.unanswered, token)
+			delete(l.aside, token)
 		}
 	}
+}
+
+// SetAside frees the places of writes that now wait for something other than their shard's work, such as a store or another
+// shard. Their answers, whose tickets must say so, then tell nothing of this shard. It reports the same as Answered.
+func (l *Line) SetAside(passes []call.Pass) (madeRoom bool) {
+	for _, pass := range passes {
+		if pass == 0 {
+			continue
+		}
+		from := l.batches[pass-1].queue
+		from.add(0, -1)
+		l.aside[from.sender.token]++
+		madeRoom = madeRoom || from.gate.waiting > 0
+	}
+	return madeRoom
 }
 
 // Answered takes replies to any calls, and reports whether they have made room for a write that waits.
 func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool) {
 	for len(replies) > 0 {
-		pass, writes, final := replies[0].Pass, 0, 0
-		for ; writes < len(replies) && replies[writes].Pass == pass; writes++ {
+		pass, aside, writes, final := replies[0].Pass, replies[0].Aside, 0, 0
+		for ; writes < len(replies) && replies[writes].Pass == pass && replies[writes].Aside == aside; writes++ {
 			if !replies[writes].Answer.Code.Undecided() {
 				final++
 			}
@@ -181,16 +214,13 @@ func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool)
 		}
 		b := &l.batches[pass-1]
 		from := b.queue
-		from.add(0, -writes)
-		// The retry of a decided key never reaches the owner, and so says nothing of its queue.
-		if g := from.gate; now-b.leftAt >= g.path/2 {
-			took := now - max(b.leftAt, g.ownedSince) // Nor does the wait for an owner.
-			g.answered(now, took, b.way+queueingIf(g.overloaded), final)
-			from.spare.answered(now, g.horizon(), took-b.way, writes, final, from.floods(now))
-			g.overloaded = g.overloaded || from.spare.overloaded
+		if aside {
+			l.aside[from.sender.token] -= writes
+		} else {
+			b.answered(now, writes, final)
+			madeRoom = madeRoom || from.gate.waiting > 0
 		}
 		l.unanswered[from.sender.token] -= writes
-		madeRoom = madeRoom || from.gate.waiting > 0
 		if b.unanswered -= writes; b.unanswered == 0 {
 			*b, l.unused = batch{}, append(l.unused, pass)
 		}
@@ -238,6 +268,9 @@ func (l *Line) Usage() (u Usage) {
 		for q := range g.queues {
 			u.Wait = max(u.Wait, q.wait(l.now))
 		}
+	}
+	for _, writes := range l.aside {
+		u.Sent += writes
 	}
 	for slot := range l.gates {
 		u.Path = max(u.Path, l.gates[slot][call.Ordinary].path)

@@ -310,6 +310,17 @@ func TestAnIdleLineKeepsNothing(t *testing.T) {
 	}
 }
 
+func TestWritesThatAreSetAsideUseNoPlaceAndNoCredit(t *testing.T) {
+	m := newModel(50_000, usualPath)
+	stored := bets(30_000).with(func(c *client) { c.cold, c.aside = true, true })
+	c := m.run(5*time.Second, bets(100), stored)
+	if free := m.Statement(0).Grant(1, stored.open()) - stored.open(); free < unproven {
+		t.Errorf("beside %d of them, a stream has %d credits free", stored.open(), free)
+	}
+	m.drain()
+	wantAll(t, c, usualPath+ms)
+}
+
 func TestStreamsShareTheirTokensAllowance(t *testing.T) {
 	for name, c := range map[string]struct{ streams, ofToken, ofStream, want int }{
 		"alone":                         {1, 0, 0, 1000},

@@ -60,6 +60,7 @@ type client struct {
 	priority call.Priority
 	hot      bool // All its writes are for one market.
 	cold     bool // They are retries of old keys, each of which takes the disk a second.
+	aside    bool // Their replica sets those aside.
 	retry    bool // They are retries of recent keys, which are answered at once.
 	alone    bool
 	far      bool // It stands for another entrance: it has a window of its own, and its answers take farther longer.
@@ -191,6 +192,9 @@ func (m *model) turn() {
 			case c.retry:
 				reply(w, call.OK)
 			case c.cold:
+				if w.Aside = c.aside; w.Aside {
+					m.SetAside([]call.Pass{w.Pass})
+				}
 				m.onDisk.Push(w)
 			case c.priority == call.Stop && c.alone: // It passes the owner's queue.
 				w.ends = m.now + m.path

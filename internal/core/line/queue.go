@@ -36,6 +36,12 @@ type gate struct {
 	ownedSince time.Duration
 }
 
+// stopped reports whether the shard has been without an owner for longer than a failover takes. It then does no work that
+// a window could pace. Its replicas still answer the keys that they have, and bound the number and the wait of the rest.
+func (g *gate) stopped(now time.Duration) bool {
+	return g.owner == 0 && now-g.ownedSince >= longestFailover
+}
+
 // count says where some writes are.
 type count struct{ waiting, sent int }
 
@@ -178,7 +184,7 @@ func (g *gate) shareOut(now time.Duration, send func(q *queue, writes int)) {
 	for _, s := range g.senders {
 		share := max(g.shareOf(s, surging)/len(s.queues), 1)
 		for _, q := range s.queues {
-			if g.unanswered() <= g.size {
+			if g.unanswered() <= g.size || g.stopped(now) {
 				send(q, q.waiting)
 				continue
 			}

@@ -82,19 +82,37 @@ func unavailable(why string) call.Answer {
 
 // reply sends an answer back the way that its call came.
 func (n *Node) reply(r *call.Reply) {
+	isNotice := r.Answer.Subcode == call.SetAside
 	switch caller := r.Caller.(type) {
 	case remoteCaller:
-		if to := topology.NodeID(caller); to != n.cfg.Self {
+		if to := topology.NodeID(caller); to == n.cfg.Self {
+			replyToRelayed(n, to, r)
+		} else if !isNotice || n.registrar.protocolInForce() >= shard.AsideSince {
 			n.out.Outbox.addAnswer(to, r.Tag, &r.Answer)
-		} else if n.relay.answered(to, &r.Ticket) {
-			n.reply(r)
 		}
 	case errandCaller:
 		n.wake(caller.replica).Answered(n.now, r.Tag, &r.Answer)
 	case *asker:
-		caller.Answer(r.Tag, &r.Answer)
+		if !isNotice {
+			caller.Answer(r.Tag, &r.Answer)
+		}
 	default:
-		n.out.Replies = append(n.out.Replies, *r)
+		if isNotice {
+			n.out.SetAside = append(n.out.SetAside, r.Pass)
+		} else {
+			n.out.Replies = append(n.out.Replies, *r)
+		}
+	}
+}
+
+// replyToRelayed takes an answer or a notice whose tag is the id of a relayed call.
+func replyToRelayed(n *Node, from topology.NodeID, r *call.Reply) {
+	if r.Answer.Subcode == call.SetAside {
+		if n.relay.setAside(from, &r.Ticket) {
+			n.reply(r)
+		}
+	} else if n.relay.answered(from, &r.Ticket) {
+		n.reply(r)
 	}
 }
 

@@ -48,6 +48,8 @@ type Config struct {
 	CoolingOff time.Duration
 	// Gathering, if set, reports whether new requests should wait to be forwarded with others in a later turn.
 	Gathering func() bool
+	// Ownerless, if set, reports whether the node knows of no owner of a shard.
+	Ownerless func(topology.ShardID) bool
 }
 
 // atWitness reports whether this replica is in the third site, which counts differently for release, and trims its log.

@@ -22,6 +22,7 @@
 //
 // Some subjects have a file of their own, so that all sides of one rule can be read together:
 //
+//	aside.go     the writes that give up their places in a window while they wait
 //	policy.go    how each operation meets load, deadlines and a full disk
 //	one_trip.go  the funded bets that take one round trip
 //	ration.go    what is still taken while the disks are full

@@ -20,6 +20,10 @@ func (sv *Service) ask(req schema.Request, then func(*call.Answer)) {
 
 // Answered takes the answer to one of Effects.Calls.
 func (sv *Service) Answered(tag uint64, a *call.Answer) {
+	if a.Subcode == call.SetAside { // The answer is still to come.
+		sv.calls.payments.onSetAside(&sv.calls, tag)
+		return
+	}
 	if then := sv.asked.find(tag); then != nil {
 		do := *then
 		sv.asked.finish(tag)

@@ -125,11 +125,21 @@ func (l *lookups) timed(calls int, took time.Duration) {
 func (c *calls) lookUp(q *queued) { c.lookUpBy(c.kindOfRead(&q.Request), q) }
 
 func (c *calls) lookUpBy(kind replica.ReadKind, q *queued) {
+	stored := kind.WaitsForStore()
+	if stored {
+		setAside(c, q)
+	}
 	queue := c.lookups[kind].queueFor(&q.Request)
 	own := queue.queueOf(q.Request.Bearer, q.Token)
 	queue.push(own, q.since, 1, *q)
 	queue.trim(own, 1, lookupBounds[kind].waiting, func(dropped *queued) {
-		c.refuse(dropped, call.Overloaded, "too many requests are waiting for the disk of "+c.self.String())
+		why := "too many requests are waiting for the disk of " + c.self.String()
+		if dropped.forwarded() || !stored {
+			c.refuse(dropped, call.Overloaded, why)
+			return
+		}
+		// No window holds these back, so they are asked back only when the queue may have moved on.
+		c.reply(dropped.Ticket, call.Answer{Code: call.Overloaded, Detail: why, RetryAfter: max(retryHint, own.delay(c.now))})
 	})
 }
 

@@ -35,6 +35,8 @@ type payments struct {
 	records   ledger.Unpacker
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
 	metLimits bool          // Some debit has been provisional.
+
+	ownerless func(topology.ShardID) bool // See Config.Ownerless.
 }
 
 // asking is what a queued call keeps while it waits for its account's shard. Its request stays in its slab.
@@ -73,6 +75,7 @@ func (p *payments) consult(c *calls, q *queued) {
 		c.refuse(q, why.Code, why.Detail)
 	default:
 		debit := req.DebitRequest(c.host.stamp())
+		setAsideIfStopped(c, q)
 		p.ask(c, q, &debit)
 		if !q.forwarded() && p.asking.open() <= crowdedAt && c.host.worthSendingAhead(req.Account, c.wantsReadings(q.ref.Slab)) {
 			p.ahead = append(p.ahead, q.ref)
@@ -96,6 +99,13 @@ func (p *payments) ask(c *calls, q *queued, errand *schema.Request) {
 
 func (p *payments) readAccount(c *calls, call *queued, local bool) {
 	p.ask(c, call, &schema.Request{Op: schema.Read, Key: schema.Key{Account: call.Request.Account, Tagged: schema.KindCashier}, Local: local})
+}
+
+// onSetAside passes on the notice that a debit has got. If its bet was forwarded, that goes back to where it waits.
+func (p *payments) onSetAside(c *calls, tag uint64) {
+	if asked := p.asking.find(tag); asked != nil {
+		setAside(c, asked.resume(&p.resumed, c.now))
+	}
 }
 
 // onAnswer takes what an account's shard has said, and returns the call to the queue with that verdict.
@@ -182,6 +192,7 @@ func (p *payments) awaitCredit(c *calls, sent *queued) {
 		c.undecided(sent.Ticket, call.Overloaded, "too many releases and payouts are waiting to be credited")
 		return
 	}
+	setAsideIfStopped(c, sent)
 	p.crediting.add(sent, c.now, c.ledger.Hash(&sent.Request.Key))
 }
 

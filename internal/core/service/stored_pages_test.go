@@ -60,6 +60,31 @@ func TestAPageThatWasRefusedStopsReadingTheStore(t *testing.T) {
 	}
 }
 
+func TestARetryThatWaitsForAStoreIsSetAside(t *testing.T) {
+	m := newSparseMarket(t, 1)
+	retry := func() {
+		q := new(queued)
+		q.read(SlabOf(&call.Call{Request: bet("0")}).At(0), m.now)
+		m.lookUpBy(replica.ReadStoredKey, q)
+	}
+	retry()
+	m.flush()
+	finishReads(&m.effects)
+	notice, answer := m.effects.Replies[0], m.effects.Replies[1]
+	if notice.Answer.Subcode != call.SetAside || !answer.Aside || answer.Answer.Code != call.OK {
+		t.Errorf("it was told %+v, and then %+v", notice, answer)
+	}
+
+	for range lookupBounds[replica.ReadStoredKey].waiting {
+		retry()
+	}
+	m.now = m.now.Add(time.Second)
+	retry()
+	if last := m.effects.Replies[len(m.effects.Replies)-1]; last.Answer.Code != call.Overloaded || last.Answer.RetryAfter != time.Second {
+		t.Errorf("behind a queue that has stood for a second, one was told %+v", last.Answer)
+	}
+}
+
 func TestAPageFromAStoreIsWholeAfterItsPauses(t *testing.T) {
 	const limit = 208
 	m := newSparseMarket(t, 300)

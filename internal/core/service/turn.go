@@ -20,7 +20,11 @@ func (sv *Service) Receive(from topology.NodeID, body message.Body) {
 	case *message.Second:
 		sv.onSecond(from, body)
 	case *Refusal:
-		sv.calls.onRefusal(body)
+		if body.Subcode == call.SetAside {
+			setAsideWaiting(&sv.calls, body.Keys...)
+		} else {
+			sv.calls.onRefusal(body)
+		}
 	}
 }
 

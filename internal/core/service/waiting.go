@@ -1,6 +1,7 @@
 package service
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
@@ -20,7 +21,7 @@ type waiting struct {
 	// late numbers the calls that had already waited long for another shard. They expire before those in front of them.
 	late []uint64
 
-	taken queued // Scratch space for take.
+	taken queued // Scratch space for on.
 }
 
 type waiter struct {
@@ -60,21 +61,30 @@ func (w *waiting) overtaken() bool {
 	return lead > 0
 }
 
+// on yields the calls that wait on key, and decodes each into w.taken.
+func (w *waiting) on(key *schema.Key, hash uint64) iter.Seq[*waiter] {
+	return func(yield func(*waiter) bool) {
+		for n := w.calls.Find(hash); n != 0; n = w.calls.Before(n) {
+			c := w.calls.At(n)
+			if c.Slab == nil {
+				continue
+			}
+			if w.taken.read(c.Ref, c.since); w.taken.Request.Key != *key {
+				continue
+			}
+			if c.answered || !yield(c) { // If it is answered, so is every older call with this key.
+				return
+			}
+		}
+	}
+}
+
 // take calls answer for every call that waits on key, and marks it answered. answer must not keep the pointer.
 func (w *waiting) take(key *schema.Key, hash uint64, answer func(*queued)) {
-	for n := w.calls.Find(hash); n != 0; n = w.calls.Before(n) {
-		c, q := w.calls.At(n), &w.taken
-		if c.Slab == nil {
-			continue
-		}
-		if q.read(c.Ref, c.since); q.Request.Key != *key {
-			continue
-		} else if c.answered {
-			return // Every older call with this key is answered too.
-		}
-		c.answered, q.Deadline = true, c.deadline
+	for c := range w.on(key, hash) {
+		c.answered, w.taken.Deadline = true, c.deadline
 		w.open--
-		answer(q)
+		answer(&w.taken)
 	}
 }
 

@@ -110,6 +110,9 @@ const (
 	LoanBytes  = replica.LoanBytes
 )
 
+// AsideSince is service.AsideSince.
+const AsideSince = service.AsideSince
+
 // The errors that a driver tells apart.
 var (
 	ErrIndexAhead = replica.ErrIndexAhead

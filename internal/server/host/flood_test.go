@@ -53,7 +53,7 @@ type sender struct {
 	now   *time.Duration
 
 	sent, refusedAtOnce, refusedLater, decided int
-	longest                                    time.Duration
+	longest, longestInDoubt                    time.Duration
 }
 
 func (s *sender) send(to *Host, count int, write func(id string) schema.Request) {
@@ -75,6 +75,7 @@ func (s *sender) Answer(sentAt uint64, a *call.Answer) {
 		s.refusedAtOnce++
 	default:
 		s.refusedLater++
+		s.longestInDoubt = max(s.longestInDoubt, waited)
 	}
 }
 

@@ -80,7 +80,9 @@ func (in *inbox) settle(now time.Duration, e *node.Effects, gathering bool) {
 		})
 	}
 	in.gathering = gathering
-	if madeRoom := in.line.Answered(now, e.Replies); madeRoom && !gathering || in.arrivals.bytes() > 0 {
+	madeRoom := in.line.SetAside(e.SetAside)
+	madeRoom = in.line.Answered(now, e.Replies) || madeRoom
+	if madeRoom && !gathering || in.arrivals.bytes() > 0 {
 		in.wake()
 	}
 	in.wakeForCalls()
