@@ -75,10 +75,8 @@ func TestANodeWhoseAddFailedChangesNoLinksState(t *testing.T) {
 }
 
 func TestANodeWhoseAddFailedIsNoMember(t *testing.T) {
-	if knownissue.StillFails(t, "a-failed-add-passes-for-a-member", "north-3 is among the members") {
-		return
-	}
+	known := knownissue.Open(t, "a-failed-add-passes-for-a-member")
 	if slices.ContainsFunc(surveyWithASpare(t, func(*world) {}).Nodes, func(n Node) bool { return n.Name == "north-3" }) {
-		t.Error("north-3 is among the members")
+		known.Miss(true, "north-3 is among the members")
 	}
 }

@@ -417,14 +417,12 @@ func TestTheHaltOfAnEarlierSalvageVerifiesNothing(t *testing.T) {
 
 // An owner of epoch 2 wrote one entry. One of epoch 3 then committed south-1's tail and answered it, and every disk that knew so is lost.
 func TestASalvageKeepsAnAnsweredEntryThatNoDiskKnowsToBeCommitted(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "a-salvage-cannot-tell-two-tails-apart", "the answered entry is cut off") {
-		return
-	}
+	known := knownissue.Limit(t, "a-salvage-cannot-tell-two-tails-apart")
 	fs := fakes{s1: holding("1 | 1"), s2: holding("1 | 2"), w1: holding("-")}
-	answered := fs[s1].place(2)
+	answered, rival := fs[s1].place(2), fs[s2].place(2)
 	if plan, err := fs.command(1).Salvage(); err != nil {
 		t.Fatal(err)
 	} else if plan.Shards[0].End != answered {
-		t.Error("the answered entry is cut off")
+		known.Miss(plan.Shards[0].End == rival, "the answered entry is cut off")
 	}
 }

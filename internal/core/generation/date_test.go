@@ -87,11 +87,9 @@ func TestAClockThatTheLogShowsToBeFastDatesNothing(t *testing.T) {
 
 // Most voters' clocks say 50 at the true time 1. They are set right, and a bet is taken at time 2, and lost.
 func TestAFastClockDatesNoShardAfterABetThatItLacks(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "a-fast-clock-dates-a-log-too-late", "verified through 50") {
-		return
-	}
+	known := knownissue.Limit(t, "a-fast-clock-dates-a-log-too-late")
 	kept := shardlog.Link(shardlog.Root, 1, batchOf(schema.Record{Key: schema.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: schema.Aborted, DecidedAt: 50}))
 	if got, err := NewestRecord(nil, Request{First: 1, Last: 1, Now: 100}, func(uint64) (shardlog.Entry, error) { return kept, nil }); got >= 2 || err != nil {
-		t.Errorf("it is verified through %d, with error %v", got, err)
+		known.Miss(got == 50 && err == nil, "it is verified through %d, with error %v", got, err)
 	}
 }

@@ -33,9 +33,7 @@ func TestNodesThatHearOfALaterGenerationTakeNoMoreBets(t *testing.T) {
 }
 
 func TestAGivenUpNodeStillLeavesItsDiskAloneAfterARestart(t *testing.T) {
-	if knownissue.StillFails(t, "a-given-up-node-forgets-at-a-restart", "after a restart") {
-		return
-	}
+	known := knownissue.Open(t, "a-given-up-node-forgets-at-a-restart")
 	north := foundedRigs(t, 1)[0]
 	later := generation.Found(north.cfg.cluster(), nil, generation.Occasion{Seed: 2})
 	later.Earlier = north.status.Plan.Lineage()
@@ -45,5 +43,7 @@ func TestAGivenUpNodeStillLeavesItsDiskAloneAfterARestart(t *testing.T) {
 
 	again := quiet(bootNodeRigOn(t, north.lineage.Saved.Write().State, n1, 1, func(cfg *Config) { cfg.Boot = 3 }))
 	rigs{again}.run(time.Second)
-	again.want("its disk is left as it is after a restart", again.store.preserved, true)
+	if !again.store.preserved {
+		known.Miss(true, "after a restart, its disk is no longer left as it is")
+	}
 }

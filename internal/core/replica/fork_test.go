@@ -193,11 +193,9 @@ func TestTwoBootsOpenOneEpochWithDifferentEntries(t *testing.T) {
 }
 
 func TestLedgersThatPartedBeforeTheChainDiffer(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "a-second-ledger-can-pass-for-the-first", "follows this one's") {
-		return
-	}
+	known := knownissue.Limit(t, "a-second-ledger-can-pass-for-the-first")
 	ours, theirs := shardlog.Unchained(shardlog.Point{Index: 4, Epoch: 1}, []byte("ours")), shardlog.Unchained(shardlog.Point{Index: 4, Epoch: 1}, []byte("theirs"))
 	if shardlog.Link(theirs.Place(), 2, []byte("records")).Follows(ours.Place().Hash) {
-		t.Error("the other ledger's next entry follows this one's last")
+		known.Miss(true, "the other ledger's next entry follows this one's last")
 	}
 }

@@ -15,18 +15,23 @@ import (
 // The plan is saved in the log, and a repair that cannot pin its damage down takes the whole log back to before that.
 func TestARepairKeepsItsNodeInItsGeneration(t *testing.T) {
 	for _, name := range []string{"south-1", "north-1", "witness-1"} {
-		t.Run(name, func(t *testing.T) { repairToBefore(t, name, "salvage") })
+		t.Run(name, func(t *testing.T) {
+			if err := repairToBefore(t, name, "salvage"); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
 func TestARepairToBeforeTwoSalvagesKeepsItsNodeInItsGeneration(t *testing.T) {
-	if knownissue.StillFails(t, "a-repair-forgets-two-salvages", "is of generation") {
-		return
+	known := knownissue.Open(t, "a-repair-forgets-two-salvages")
+	if err := repairToBefore(t, "south-1", "salvage \n run 2s \n salvage"); err != nil {
+		known.Miss(true, "%v", err)
 	}
-	repairToBefore(t, "south-1", "salvage \n run 2s \n salvage")
 }
 
-func repairToBefore(t *testing.T, name, salvages string) {
+// repairToBefore returns an error if the node ends in another generation than its peers.
+func repairToBefore(t *testing.T, name, salvages string) error {
 	s := &story{T: t}
 	s.play(fmt.Sprintf("cluster 2+2+1 \n bets 20 at north-1 \n crash %[1]s \n start %[1]s \n run 2s \n bets 20 at north-1 \n %s \n run 2s \n crash %[1]s", name, salvages))
 	n := s.nodes(name)[0]
@@ -36,12 +41,13 @@ func repairToBefore(t *testing.T, name, salvages string) {
 	}
 	s.play("start " + name + "\n run 10s")
 	if got := n.process.generation; got != s.c.plan.Generation {
-		t.Fatalf("%s is of generation %v, and its peers of %v", name, got, s.c.plan.Generation)
+		return fmt.Errorf("%s is of generation %v, and its peers of %v", name, got, s.c.plan.Generation)
 	}
 	if role, _ := n.replicas[0].core().Role(); !role.Current() {
 		t.Errorf("it is %v", role)
 	}
 	s.play("rest")
+	return nil
 }
 
 // copyingVolumes stops once south-1 has copied some. The only log with a start is south-2's, which ends in the middle of the first.
@@ -125,9 +131,7 @@ func TestStatusAdvisesNoSalvageWhileOnlyTheWitnessesKnowOfASwap(t *testing.T) {
 }
 
 func TestNodesThatNeverHearOfASalvageTakeNoMoreBets(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "given-up-nodes-never-hear", "bet late: accepted") {
-		return
-	}
+	known := knownissue.Limit(t, "given-up-nodes-never-hear")
 	s := &story{T: t}
 	said := s.play(`cluster 1+1+1
 		add witness-2
@@ -138,6 +142,6 @@ func TestNodesThatNeverHearOfASalvageTakeNoMoreBets(t *testing.T) {
 		salvage among south-1,witness-2
 		bet late at north-1`)
 	if strings.Contains(said, "accepted") {
-		t.Error(said)
+		known.Miss(strings.Contains(said, "bet late: accepted"), "%s", said)
 	}
 }

@@ -34,34 +34,34 @@ func loseNorthAmongBusyMachines(seed uint64, longestPause time.Duration) *trial 
 
 func TestMarketsThatStayKeepTheirLimitOnBusyMachines(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it plays seeds until one misses")
+		t.Skip("it plays many seeds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "busy-machines-miss-the-limits", "a market that stayed waited") {
-		return
-	}
+	known := knownissue.Open(t, "busy-machines-miss-the-limits").Times(48)
 	for seed := range uint64(128) {
 		c := loseNorthAmongBusyMachines(seed, 60*ms)
 		began := c.now
 		if c.runFor(3 * time.Second); c.violation != nil {
 			t.Fatal(c.violation)
 		}
+		var longest time.Duration
 		for _, b := range c.load.bets {
-			if wait := b.decidedAt - b.dueAt; c.shards[b.slot].Home() == topology.South && b.decidedAt > began && wait > 250*ms {
-				t.Fatalf("seed %d: a bet on a market that stayed waited %v", seed, wait)
+			if c.shards[b.slot].Home() == topology.South && b.decidedAt > began {
+				longest = max(longest, b.decidedAt-b.dueAt)
 			}
+		}
+		if longest > 250*ms {
+			known.Miss(longest < time.Second, "seed %d: a bet on a market that stayed waited %v", seed, longest)
 		}
 	}
 }
 
 func TestAFailoverAmongStarvedMachinesKeepsTheLimit(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it plays seeds until one misses")
+		t.Skip("it plays many seeds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "busy-machines-miss-the-limits", "decided no bet for") {
-		return
-	}
+	known := knownissue.Open(t, "busy-machines-miss-the-limits").Times(64)
 	for seed := range uint64(64) {
 		c := loseNorthAmongBusyMachines(seed, 2*time.Second)
 		began := c.now
@@ -70,7 +70,7 @@ func TestAFailoverAmongStarvedMachinesKeepsTheLimit(t *testing.T) {
 		}
 		for slot, id := range c.shards {
 			if stall := c.longestStall(slot, began); stall >= stallLimit {
-				t.Fatalf("seed %d: %v decided no bet for %v", seed, id, stall)
+				known.Miss(stall < 25*time.Second, "seed %d: %v decided no bet for %v", seed, id, stall)
 			}
 		}
 	}
@@ -106,18 +106,16 @@ func electionsOnSharedCores(t *testing.T, seed uint64, betsASecond int) []string
 
 func TestABurstOnSharedCoresDeposesNoOwner(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it plays seeds until one misses")
+		t.Skip("it plays many seeds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "busy-machines-miss-the-limits", "the burst deposed") {
-		return
-	}
+	known := knownissue.Open(t, "busy-machines-miss-the-limits").Times(32)
 	for seed := uint64(1); seed <= 64; seed++ {
 		if elected := electionsOnSharedCores(t, seed, 400); len(elected) > 0 {
 			t.Fatalf("seed %d: even with no burst, %v were elected", seed, elected)
 		}
 		if elected := electionsOnSharedCores(t, seed, 20_000); len(elected) > 0 {
-			t.Fatalf("seed %d: the burst deposed a live owner, for %v", seed, elected)
+			known.Miss(len(elected) <= 2, "seed %d: the burst deposed a live owner, for %v", seed, elected)
 		}
 	}
 }
@@ -128,26 +126,41 @@ func TestKeysInDoubtGetTheirTurnOnAThinLink(t *testing.T) {
 		t.Skip("it takes some seconds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "a key was in doubt for") {
-		return
-	}
-	for seed := uint64(1); seed <= 4 && !t.Failed(); seed++ {
-		resolveOverAThinLink(t, seed)
+	known := knownissue.Open(t, "pairs-miss-the-limits").Times(8)
+	for seed := uint64(1); seed <= 4; seed++ {
+		inDoubt, unanswered := resolveOverAThinLink(t, seed)
+		if inDoubt >= stallLimit {
+			known.Miss(inDoubt < 25*time.Second, "seed %d: a key was in doubt for %v", seed, inDoubt.Round(100*ms))
+		}
+		if unanswered > callLimit {
+			known.Miss(unanswered < callLimit+linesOvertime, "seed %d: one call was held for %v", seed, unanswered)
+		}
 	}
 }
 
-func resolveOverAThinLink(t *testing.T, seed uint64) {
+// linesOvertime is by how much a call may pass callLimit, if it waits 3 s in the line and then 2.5 s for another node.
+const linesOvertime = 600 * ms
+
+// resolveOverAThinLink returns the longest that a key was in doubt, and that one call had no answer.
+func resolveOverAThinLink(t *testing.T, seed uint64) (inDoubt, unanswered time.Duration) {
 	s := &story{T: t, lease: 200 * ms, seed: seed}
 	s.play("cluster 2+2+1\ncrash witness\nrun 1s")
 	s.c.network.queueBytes = 16 << 20
 	s.narrow("north", "south", 5e6/8)
 	s.narrow("south", "north", 5e6/8)
+	s.c.client.overtime = linesOvertime
 	entrances := s.nodes("north-1,south-1")
-	var longest time.Duration
+	send := func(turn int, req schema.Request, then func(*call.Answer)) {
+		sentAt := s.c.now
+		s.c.client.call(entrances[turn%2], req, func(a *call.Answer) {
+			unanswered = max(unanswered, s.c.now-sentAt)
+			then(a)
+		})
+	}
 	var resolve func(key schema.Key, since time.Duration, turn int)
 	resolve = func(key schema.Key, since time.Duration, turn int) {
-		s.c.client.call(entrances[turn%2], schema.Request{Op: schema.Resolve, Key: key}, func(a *call.Answer) {
-			longest = max(longest, s.c.now-since)
+		send(turn, schema.Request{Op: schema.Resolve, Key: key}, func(a *call.Answer) {
+			inDoubt = max(inDoubt, s.c.now-since)
 			if a.Code.Undecided() {
 				s.c.after(retryAfter, func() { resolve(key, since, turn+1) })
 			}
@@ -157,7 +170,7 @@ func resolveOverAThinLink(t *testing.T, seed uint64) {
 		bet := storyRequest("bet", fmt.Sprintf("%064d", i))
 		bet.Account = strings.Repeat("a", 64)
 		sentAt, decided := s.c.now, false
-		s.c.client.call(entrances[i%2], bet, func(a *call.Answer) { decided = !a.Code.Undecided() })
+		send(i, bet, func(a *call.Answer) { decided = !a.Code.Undecided() })
 		if i%7 == 0 {
 			s.c.after(3*time.Second, func() {
 				if !decided {
@@ -169,7 +182,6 @@ func resolveOverAThinLink(t *testing.T, seed uint64) {
 			s.c.runFor(50 * ms)
 		}
 	}
-	if s.play("run 10s"); longest >= stallLimit {
-		t.Errorf("a key was in doubt for %v", longest.Round(100*ms))
-	}
+	s.play("run 10s")
+	return inDoubt, unanswered
 }

@@ -26,9 +26,6 @@ func TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne(t *testing.T) {
 		"capped, with room for far fewer totals than it has accounts": {1e15, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if kind.totalsBytes != 0 && knownissue.StillFails(t, "shards-tour-disks-that-all-crawl", "p99 was") {
-				return
-			}
 			shape := Layout{2, 1}.shape()
 			shape.indexTuning.CheckpointWork = 64
 			shape.indexTuning.TotalsBytes = kind.totalsBytes
@@ -46,7 +43,12 @@ func TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne(t *testing.T) {
 			if c.violation != nil {
 				t.Fatal(c.violation)
 			}
-			if p99 := trial.p99(began + grace); p99 >= waitLimit {
+			p99 := trial.p99(began + grace)
+			if kind.totalsBytes != 0 {
+				if known := knownissue.Open(t, "shards-tour-disks-that-all-crawl"); p99 >= waitLimit {
+					known.Miss(p99 < 3*time.Second, "p99 was %v", p99)
+				}
+			} else if p99 >= waitLimit {
 				t.Errorf("p99 was %v", p99)
 			}
 		})

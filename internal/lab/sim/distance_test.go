@@ -137,9 +137,7 @@ func TestAFullRegionHandsOverToOneThatIsOverASecondAway(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "decided no bet") {
-		return
-	}
+	known := knownissue.Open(t, "a-region-change-waits-for-a-late-link")
 	c := farSouthTrial(Layout{1, 1}, 1500*ms)
 	began := c.now
 	c.site(topology.North)[0].leaveFree(nearlyFull)
@@ -147,7 +145,7 @@ func TestAFullRegionHandsOverToOneThatIsOverASecondAway(t *testing.T) {
 		t.Fatal(c.violation)
 	}
 	if stall := c.longestStall(0, began); stall >= stallLimit {
-		t.Errorf("%v decided no bet for %v", c.shards[0], stall.Round(100*ms))
+		known.Miss(true, "%v decided no bet for %v", c.shards[0], stall.Round(100*ms))
 	}
 }
 
@@ -275,9 +273,7 @@ func TestARegionIsEmptiedIntoOneThatIsOverASecondAway(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "has not left North") {
-		return
-	}
+	known := knownissue.Open(t, "a-region-change-waits-for-a-late-link")
 	c := farSouthTrial(Layout{1, 1}, 1500*ms)
 	c.operator.empty(topology.North, true, func(bool) {})
 	left := c.awaitOwnersIn(30*time.Second, func(topology.ShardID) topology.Site { return topology.South })
@@ -285,7 +281,7 @@ func TestARegionIsEmptiedIntoOneThatIsOverASecondAway(t *testing.T) {
 		t.Fatal(c.violation)
 	}
 	if left != "" {
-		t.Errorf("%s has not left North", left)
+		known.Miss(true, "%s has not left North", left)
 	}
 }
 

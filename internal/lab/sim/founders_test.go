@@ -65,10 +65,13 @@ func TestAnEmptyFounderAsksForNoRecoveryIfARegionKnowsOfItsSuccessor(t *testing.
 }
 
 func TestAnEmptyFounderAsksForNoRecoveryIfOnlyTheWitnessKnowsOfItsSuccessor(t *testing.T) {
-	if knownissue.StillFails(t, "a-replaced-founder-asks-for-a-recovery", "the shard needed no operator") {
-		return
+	known := knownissue.Open(t, "a-replaced-founder-asks-for-a-recovery")
+	s := replacedFounderReturnsEmpty(t, true)
+	if advice := s.adviceToRecover(); advice != "" {
+		known.Miss(true, "the shard needed no operator, and yet north-1 said: %s", advice)
 	}
-	requireNoAdviceToRecover(replacedFounderReturnsEmpty(t, true))
+	s.requireKept("south-1")
+	s.play("rest")
 }
 
 func TestARecoveryWithoutAReplacedFounderLosesNothing(t *testing.T) {

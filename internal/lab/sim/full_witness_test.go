@@ -133,12 +133,19 @@ func (s *story) requireSuspension(at string) {
 
 func (s *story) requireSuspensionOf(market, at string) {
 	s.Helper()
-	var answer *call.Answer
-	suspend := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: "stop"}, Status: schema.Suspended}
-	s.c.client.call(s.nodes(at)[0], suspend, func(a *call.Answer) { answer = a })
-	if s.wait(func() bool { return answer != nil }); answer == nil || answer.Record.Unpack().Outcome != schema.Accepted {
+	if answer := s.suspend(market, at); answer.Record.Unpack().Outcome != schema.Accepted {
 		s.Fatalf("the suspension got %+v", answer)
 	}
+}
+
+func (s *story) suspend(market, at string) (answer *call.Answer) {
+	s.Helper()
+	suspend := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: "stop"}, Status: schema.Suspended}
+	s.c.client.call(s.nodes(at)[0], suspend, func(a *call.Answer) { answer = a })
+	if s.wait(func() bool { return answer != nil }); s.c.violation != nil {
+		s.Fatal(s.c.violation)
+	}
+	return answer
 }
 
 // A disk that hangs comes back, unlike one that is exhausted, and could then be sent every bet that it has missed.
@@ -257,12 +264,12 @@ func TestAShardThatNeedsAFullWitnessAgainDuringAnOutageTakesASuspension(t *testi
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-full-witness-is-needed-in-an-outage", "the suspension got") {
-		return
-	}
+	known := knownissue.Open(t, "a-full-witness-is-needed-in-an-outage")
 	s := goOnWithoutAFullWitness(t, "north")
 	s.play("crash witness-2 \n run 5s")
-	s.requireSuspension("south-1")
+	if answer := s.suspend(storyMarket, "south-1"); answer.Record.Unpack().Outcome != schema.Accepted {
+		known.Miss(answer.Code.Undecided(), "the suspension got %+v", answer)
+	}
 }
 
 func TestANodeIsReplacedBesideAFullWitness(t *testing.T) {

@@ -40,10 +40,8 @@ func TestAShardReturnsSoonAfterAQueue(t *testing.T) {
 
 func TestAShardReturnsSoonAfterAQueueWhileAnotherHadNoOwner(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "a-return-waits-for-another-shards-owner", `still away`) {
-		return
-	}
+	known := knownissue.Open(t, "a-return-waits-for-another-shards-owner")
 	if !(&story{T: t}).returnsAfterAQueue(6 * time.Second) {
-		t.Error("the shard is still away")
+		known.Miss(true, "the shard is still away")
 	}
 }

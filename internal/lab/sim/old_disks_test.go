@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
@@ -135,9 +136,7 @@ func TestStatusSaysToRestoreABackupWhenNoLogIsLeft(t *testing.T) {
 // As the script marks-outlast-a-power-cut, but the copy is made after North has died. No remaining disk has any sign of the bet.
 // The nodes start only once South's last frames are lost, since those would be one.
 func TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "no-remaining-disk-has-a-sign", `run 3s: "(one owner per epoch|nothing acknowledged is lost)"`) {
-		return
-	}
+	known := knownissue.Limit(t, "no-remaining-disk-has-a-sign")
 	s := &story{T: t}
 	s.play(`cluster 1+1+1
 		crash north
@@ -149,8 +148,11 @@ func TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign(t *testing.T) {
 		run 200ms
 		start all
 		run 4s
-		recover without witness
-		run 3s`)
+		recover without witness`)
+	s.c.runFor(3 * time.Second)
+	if v := s.c.violation; v != nil {
+		known.Miss(v.Check == "one owner per epoch" || v.Check == "nothing acknowledged is lost", "%v", v)
+	}
 }
 
 // As above, but the nodes start at once, so South's last frames may still reach North. The bet may be lost only if none shows anything.

@@ -9,25 +9,49 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
-// requireDeadlinesJudged sets the clock of a shard's owner ahead, and sends only bets with a distant notAfter.
 func requireDeadlinesJudged(t *testing.T, c *trial, ahead, limit time.Duration) {
 	t.Helper()
-	c.load.validFor = time.Hour
-	c.runFor(5 * time.Second)
-	c.site(topology.North)[0].skewClock(ahead)
+	outvoteTheOwner(c, ahead)
 	requireNoStall(t, c, limit)
 }
 
-// requireNoStall plays the next 20 s.
+// outvoteTheOwner sets the clock of a shard's owner ahead, and sends only bets with a distant notAfter.
+func outvoteTheOwner(c *trial, ahead time.Duration) {
+	c.load.validFor = time.Hour
+	c.runFor(5 * time.Second)
+	c.site(topology.North)[0].skewClock(ahead)
+}
+
 func requireNoStall(t *testing.T, c *trial, limit time.Duration) {
+	t.Helper()
+	for slot, stall := range stallsAhead(t, c) {
+		if stall >= limit {
+			t.Errorf("%v decided no bet for %v", c.shards[slot], stall.Round(100*ms))
+		}
+	}
+}
+
+// stallsAhead plays the next 20 s, and returns each shard's longest stall.
+func stallsAhead(t *testing.T, c *trial) (stalls []time.Duration) {
 	t.Helper()
 	began := c.now
 	if c.runFor(20 * time.Second); c.violation != nil {
 		t.Fatal(c.violation)
 	}
-	for slot, id := range c.shards {
-		if stall := c.longestStall(slot, began); stall >= limit {
-			t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+	for slot := range c.shards {
+		stalls = append(stalls, c.longestStall(slot, began))
+	}
+	return stalls
+}
+
+// missAsNorthIsOutvoted expects bets to wait for as long as North's clocks are wrong, but no shard to tour the nodes.
+func missAsNorthIsOutvoted(t *testing.T, c *trial, known *knownissue.Issue) {
+	t.Helper()
+	known.Times(len(c.shards))
+	outvoteTheOwner(c, 5*time.Second)
+	for slot, stall := range stallsAhead(t, c) {
+		if stall >= stallLimit {
+			known.Miss(c.moves[slot] <= 2*movesPerFault, "%v decided no bet for %v, and moved %d times", c.shards[slot], stall.Round(100*ms), c.moves[slot])
 		}
 	}
 }
@@ -68,10 +92,10 @@ func TestAnOutvotedOwnerHandsOverToARegionWithSlowDisks(t *testing.T) {
 
 func TestAnOutvotedOwnerHandsOverToAStarvedRegion(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet") {
-		return
-	}
-	requireHandoverToSlowSouth(t, starved, 5*time.Second)
+	known := knownissue.Open(t, "pairs-miss-the-limits")
+	c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
+	c.saboteur.inflict(lastingFault{kind: starved, site: topology.South})
+	missAsNorthIsOutvoted(t, c, known)
 }
 
 // A full disk stops every bet, and a wrong clock only those with a deadline.
@@ -188,10 +212,8 @@ func TestAnOutvotedOwnerHandsOverToDisksThatTakeOverASecond(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet") {
-		return
-	}
+	known := knownissue.Open(t, "pairs-miss-the-limits")
 	c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
 	c.site(topology.South)[0].disk.slowBy = 1050 * ms
-	requireDeadlinesJudged(t, c, 5*time.Second, stallLimit)
+	missAsNorthIsOutvoted(t, c, known)
 }

@@ -48,13 +48,14 @@ func newThinWayOut() *trial {
 
 func TestAThinWayOutCostsNoMoreThanADeadRegion(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "stepping-aside-is-slower-than-dying", `a bet waited for`) {
-		return
-	}
+	known := knownissue.Open(t, "stepping-aside-is-slower-than-dying")
 	trial := newThinWayOut()
 	began := trial.now
-	if trial.runFor(grace); trial.longestWait(began) >= waitLimit {
-		t.Errorf("a bet waited for %v", trial.longestWait(began))
+	if trial.runFor(grace); trial.violation != nil {
+		t.Fatal(trial.violation)
+	}
+	if wait := trial.longestWait(began); wait >= waitLimit {
+		known.Miss(wait < 1200*ms, "a bet waited for %v", wait)
 	}
 }
 

@@ -23,8 +23,9 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			if cause == "a laggard is needed" && knownissue.BelowRequirement(t, "a-backlog-needs-its-bandwidth", "decided no bet for") {
-				return
+			var known *knownissue.Issue
+			if cause == "a laggard is needed" {
+				known = knownissue.Requirement(t, "a-backlog-needs-its-bandwidth").Times(16)
 			}
 			for seed := range uint64(16) { // Not all miss, and any change to the node deals them anew.
 				c := newTrial(mustFindCell(t, name), seed, nil)
@@ -33,8 +34,10 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 				if c.violation != nil {
 					t.Fatal(c.violation)
 				}
-				if phase.Stall >= stallLimit {
-					t.Fatalf("%s, seed %d: a shard decided no bet for %v", name, seed, phase.Stall)
+				if phase.Stall >= stallLimit && known != nil {
+					known.Miss(true, "seed %d: a shard decided no bet for %v", seed, phase.Stall)
+				} else if phase.Stall >= stallLimit {
+					t.Errorf("%s, seed %d: a shard decided no bet for %v", name, seed, phase.Stall)
 				}
 			}
 		})
@@ -47,7 +50,11 @@ func TestAStarvedOwnerBesideAStarvedRegionStopsNoShard(t *testing.T) {
 		t.Skip("each seed takes a second or two")
 	}
 	t.Parallel()
-	requireNoStallBesideAStarvedRegion(t, 12)
+	for seed := range uint64(12) {
+		if stall := stallBesideAStarvedRegion(t, seed); stall >= stallLimit {
+			t.Errorf("seed %d: a shard decided no bet for %v", seed, stall)
+		}
+	}
 }
 
 // About one seed of thirty still misses, and any change to the node deals them anew.
@@ -56,21 +63,35 @@ func TestAStarvedOwnerBesideAStarvedRegionStopsNoShardInAnySeed(t *testing.T) {
 		t.Skip("each seed takes a second or two")
 	}
 	t.Parallel()
-	if !knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet for") {
-		requireNoStallBesideAStarvedRegion(t, 96)
+	known := knownissue.Open(t, "pairs-miss-the-limits").Times(12)
+	searchForAMiss(t, known, 0, 96, func(t *testing.T, seed uint64) {
+		if stall := stallBesideAStarvedRegion(t, seed); stall >= stallLimit {
+			known.Miss(true, "seed %d: a shard decided no bet for %v", seed, stall)
+		}
+	})
+}
+
+// searchForAMiss plays all of a round of seeds. A change to the node may deal a rare miss away, so more rounds follow until one has it.
+func searchForAMiss(t *testing.T, known *knownissue.Issue, from, round uint64, play func(*testing.T, uint64)) {
+	const lastSeed = 480
+	for ; from < lastSeed && !known.Missed(); from += round {
+		t.Run(fmt.Sprint("from ", from), func(t *testing.T) {
+			for seed := from; seed < from+round; seed++ {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					t.Parallel()
+					play(t, seed)
+				})
+			}
+		})
 	}
 }
 
-func requireNoStallBesideAStarvedRegion(t *testing.T, seeds uint64) {
-	for seed := range seeds {
-		result := mustFindCell(t, "2+2+1/starved@north/starved@south-1").Play(seed, nil)
-		if result.Violation != nil {
-			t.Fatal(result.Violation)
-		}
-		if stall := result.Phases[1].Stall; stall >= stallLimit {
-			t.Fatalf("seed %d: a shard decided no bet for %v", seed, stall)
-		}
+func stallBesideAStarvedRegion(t *testing.T, seed uint64) time.Duration {
+	result := mustFindCell(t, "2+2+1/starved@north/starved@south-1").Play(seed, nil)
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
 	}
+	return result.Phases[1].Stall
 }
 
 // Such a stall may pass its limit, but must end. Through a thin uplink the backlog alone takes about two minutes.
@@ -103,6 +124,20 @@ func TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead(t *testing.T) {
 	for seed := range uint64(48) {
 		requireStallToEnd(t, "2+2+1/starved@north/dead@south", seed, 2*time.Minute)
 	}
+}
+
+// About one timing in fifty is such a one.
+func TestAStallOfAStarvedRegionEndsInEveryTiming(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes some seconds")
+	}
+	t.Parallel()
+	known := knownissue.Open(t, "pairs-miss-the-limits").Times(6)
+	searchForAMiss(t, known, 48, 48, func(t *testing.T, seed uint64) {
+		if waiting := awaitEndOfStall(t, "2+2+1/starved@north/dead@south", seed, 2*time.Minute); waiting != "" {
+			known.Miss(true, "seed %d: %s decided no bet in two minutes", seed, waiting)
+		}
+	})
 }
 
 func requireStallToEnd(t *testing.T, cell string, seed uint64, limit time.Duration) {
@@ -227,11 +262,9 @@ func TestARestartBesideAThinWitnessMovesAShardOnlyTwice(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "moves  3") {
-		return
-	}
+	known := knownissue.Open(t, "pairs-miss-the-limits")
 	if result := mustFindCell(t, "1+1+1/uplink-thin@witness-1/restarted@north-1").Play(0, nil); !result.Passed() {
-		t.Errorf("%v, with %v", result.Phases, result.Violation)
+		known.Miss(result.Violation == nil && result.Phases[1].Moves == 3 && len(result.Phases[0].Misses)+len(result.Phases[1].Misses) == 1, "%v, with %v", result.Phases, result.Violation)
 	}
 }
 

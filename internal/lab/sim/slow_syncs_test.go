@@ -62,16 +62,21 @@ func TestSlowDisksTakeBetsIfNoQuickOneCan(t *testing.T) {
 func TestAFailoverAmongDisksThatTakeSecondsKeepsTheLimit(t *testing.T) {
 	for _, sync := range []time.Duration{4 * time.Second, 6 * time.Second} {
 		t.Run(fmt.Sprint(sync), func(t *testing.T) {
-			if knownissue.BelowRequirement(t, "syncs-of-seconds-miss-the-limit", "had no answer") {
-				return
-			}
+			known := knownissue.Requirement(t, "syncs-of-seconds-miss-the-limit")
 			s := &story{T: t}
 			s.play("cluster 1+1+1 \n bet kept at north-1")
 			for _, n := range s.nodes("south,witness") {
 				n.disk.slowBy = sync
 			}
 			s.play("crash north")
-			s.betWithin(stallLimit, "first")
+			answered := false
+			s.c.client.insist(storyRequest("bet", "first"), func(*call.Answer) { answered = true })
+			if s.c.runFor(stallLimit); !answered {
+				known.Miss(true, "the first bet had no answer in %v", stallLimit)
+			}
+			s.play("heal south,witness")
+			s.betWithin(stallLimit, "next")
+			s.requireKept("south-1")
 		})
 	}
 }

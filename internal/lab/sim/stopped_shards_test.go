@@ -51,18 +51,16 @@ func TestStatusAsksForRoomWhenOwnersWaitForIt(t *testing.T) {
 }
 
 func TestALostRegionIsReplacedElsewhereWithoutStandIns(t *testing.T) {
-	if knownissue.StillFails(t, "never-cannot-replace-a-lost-region", "the registry cannot be reached") {
-		return
-	}
+	known := knownissue.Open(t, "never-cannot-replace-a-lost-region")
 	s := &story{T: t}
 	s.play("cluster 1+1+1 never \n crash north-1 \n run 5s")
-	s.addThrough(s.nodes("south-1")[0], s.nodes("north-2")[0])
+	if err := s.addThrough(s.nodes("south-1")[0], s.nodes("north-2")[0]); err != nil {
+		known.Miss(strings.Contains(err.Error(), "the registry cannot be reached"), "%v", err)
+	}
 }
 
 func TestAResolveAnswersWithARecordWhoseCreditIsHeldUp(t *testing.T) {
-	if knownissue.StillFails(t, "a-resolve-withholds-its-record", "the payout has its record") {
-		return
-	}
+	known := knownissue.Open(t, "a-resolve-withholds-its-record")
 	s := &story{T: t}
 	s.play(`cluster 2+2+1 funded
 		deposit d1 of 100 at south-1
@@ -76,6 +74,6 @@ func TestAResolveAnswersWithARecordWhoseCreditIsHeldUp(t *testing.T) {
 	var answer *call.Answer
 	s.c.client.call(s.nodes("north-1")[0], schema.Request{Op: schema.Resolve, Key: key}, func(a *call.Answer) { answer = a })
 	if s.wait(func() bool { return answer != nil }); answer.Record.Unpack().Outcome != schema.Accepted {
-		t.Errorf("the payout has its record, and its resolve got %+v", answer)
+		known.Miss(answer.Code.Undecided() && s.c.violation == nil, "the payout has its record, and its resolve got %+v", answer)
 	}
 }

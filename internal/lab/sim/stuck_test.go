@@ -111,11 +111,12 @@ func TestShardsDoNotChaseIndexesThatAreStuckInTurn(t *testing.T) {
 		t.Skip("long")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "shards-tour-disks-that-all-crawl", `moved [5-9] times`) {
-		return
-	}
+	known := knownissue.Open(t, "shards-tour-disks-that-all-crawl")
 	trial, began := stickIndexesInTurn()
-	trial.wantBetsSince(t, began, 4)
+	trial.wantBetsSince(t, began, 12)
+	if moves := slices.Max(trial.moves); moves > 4 {
+		known.Miss(moves <= 9, "a shard moved %d times", moves)
+	}
 }
 
 // stickIndexesInTurn plays a minute in which each index is stuck for six seconds in seven, a little after its neighbour.
@@ -177,9 +178,7 @@ func TestNoShardMovesIfEveryDisksSearchesCrawl(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "shards-tour-disks-that-all-crawl", "the shards moved") {
-		return
-	}
+	known := knownissue.Open(t, "shards-tour-disks-that-all-crawl")
 	trial, market := newTrialWithCappedMarket()
 	trial.moves = make([]int, len(trial.shards))
 	trial.onMoment = trial.countMove
@@ -191,7 +190,7 @@ func TestNoShardMovesIfEveryDisksSearchesCrawl(t *testing.T) {
 		t.Fatal(trial.violation)
 	}
 	if slices.Max(trial.moves) > movesPerFault {
-		t.Errorf("the shards moved %v times", trial.moves)
+		known.Miss(slices.Max(trial.moves) <= 9, "the shards moved %v times", trial.moves)
 	}
 }
 

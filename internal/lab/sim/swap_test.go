@@ -40,7 +40,7 @@ func TestASwapOntoASilentNewcomerLeavesEveryBetInTwoSites(t *testing.T) {
 				stop()
 				// The operator gives up on it, and goes back to south-1. North's disks are lost before that is done.
 				s.play("run 1s")
-				s.addThrough(s.nodes("north-1")[0], s.nodes("south-1")[0])
+				s.must(s.addThrough(s.nodes("north-1")[0], s.nodes("south-1")[0]))
 				s.play(names.Replace(`
 					drain NEWCOMER &
 					expect witness-1 members changed within 3s
@@ -57,14 +57,14 @@ func TestASwapOntoASilentNewcomerLeavesEveryBetInTwoSites(t *testing.T) {
 }
 
 // addThrough asks one node, once. The story's operator picks at random, and may spend all its patience on nodes that are cut off.
-func (s *story) addThrough(asked, n *machine) {
+func (s *story) addThrough(asked, n *machine) (refusal error) {
 	address, answered := addressOf(n.id), false
 	change := registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: n.id, URL: address.URL, PeerAddress: address.Peer}}
-	s.c.operator.ask(asked, change, func(err error) {
-		s.must(err)
-		answered = true
-	})
-	s.wait(func() bool { return answered })
+	s.c.operator.ask(asked, change, func(err error) { refusal, answered = err, true })
+	if s.wait(func() bool { return answered }); s.c.violation != nil {
+		s.Fatal(s.c.violation)
+	}
+	return refusal
 }
 
 // betEvery places bets, and waits for no answer, until it is stopped.

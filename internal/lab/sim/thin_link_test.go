@@ -19,7 +19,9 @@ func TestManyShardsTakeBetsOverAThinLink(t *testing.T) {
 	for layout, bitsPerSecond := range map[string]int64{"2+2+3": 3e6, "2+2+1": 1e6} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
-			loseNorthAndThinTheWitness(t, layout, bitsPerSecond, 0)
+			if id, stall := loseNorthAndThinTheWitness(t, layout, bitsPerSecond, 0); stall > 10*time.Second {
+				t.Errorf("%v took no bet for %v", id, stall.Round(ms))
+			}
 		})
 	}
 }
@@ -30,15 +32,16 @@ func TestManyShardsTakeBetsOverAVeryThinLink(t *testing.T) {
 		t.Skip("48 shards take some seconds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "took no bet for") {
-		return
-	}
-	for seed := uint64(1); seed <= 4 && !t.Failed(); seed++ {
-		loseNorthAndThinTheWitness(t, "2+2+3", 700e3, seed)
+	known := knownissue.Open(t, "pairs-miss-the-limits").Times(4)
+	for seed := uint64(1); seed <= 4; seed++ {
+		if id, stall := loseNorthAndThinTheWitness(t, "2+2+3", 700e3, seed); stall > 10*time.Second {
+			known.Miss(stall < 25*time.Second, "seed %d: %v took no bet for %v", seed, id, stall.Round(ms))
+		}
 	}
 }
 
-func loseNorthAndThinTheWitness(t *testing.T, layout string, bitsPerSecond int64, seed uint64) {
+// loseNorthAndThinTheWitness returns the shard that went longest without a bet.
+func loseNorthAndThinTheWitness(t *testing.T, layout string, bitsPerSecond int64, seed uint64) (topology.ShardID, time.Duration) {
 	s := &story{T: t, lease: 200 * ms, shards: 24, seed: seed}
 	s.play("cluster " + layout)
 	s.c.network.queueBytes = 16 << 20
@@ -47,9 +50,7 @@ func loseNorthAndThinTheWitness(t *testing.T, layout string, bitsPerSecond int64
 	s.narrow("south", "witness", bitsPerSecond/8)
 	s.narrow("witness", "south", bitsPerSecond/8)
 	s.play("run 25s")
-	if id, stall := load.longestStall(s.c.now); stall > 10*time.Second {
-		t.Errorf("%v took no bet for %v", id, stall.Round(ms))
-	}
+	return load.longestStall(s.c.now)
 }
 
 // narrow has all the links from one site to another share a bandwidth.

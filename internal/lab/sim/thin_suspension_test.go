@@ -57,9 +57,7 @@ func TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin(t *testing.T) {
 		t.Skip("it takes some seconds")
 	}
 	t.Parallel()
-	if knownissue.BelowRequirement(t, "a-backlog-needs-its-bandwidth", "a suspension waited for") {
-		return
-	}
+	known := knownissue.Requirement(t, "a-backlog-needs-its-bandwidth")
 	s, markets := loseTheWitness(t)
 	north := s.nodes("north-1")[0]
 	s.overfillInBurstsOf(4000, north, markets, time.Minute)
@@ -78,7 +76,7 @@ func TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin(t *testing.T) {
 		t.Fatalf("%d of %d suspensions were answered", len(waits), count)
 	}
 	if longest := slices.Max(waits); longest >= stallLimit {
-		t.Errorf("a suspension waited for %v", longest.Round(100*ms))
+		known.Miss(longest < 35*time.Second, "a suspension waited for %v", longest.Round(100*ms))
 	}
 }
 

@@ -10,9 +10,7 @@ import (
 
 // Its calls come one at a time, so they never hold much memory, and no other limit sees them.
 func TestATokenThatOnlyWastesANodesTimeIsHeldBack(t *testing.T) {
-	if knownissue.StillFails(t, "a-tokens-cpu-has-no-bound", "were all read and parsed") {
-		return
-	}
+	known := knownissue.Open(t, "a-tokens-cpu-has-no-bound")
 	const calls = 1000
 	h, garbage := start(t, accept), "{"+strings.Repeat(" ", 60_000)
 	for range calls {
@@ -24,5 +22,5 @@ func TestATokenThatOnlyWastesANodesTimeIsHeldBack(t *testing.T) {
 			t.Fatalf("got %v", got)
 		}
 	}
-	t.Errorf("%d malformed calls of %d bytes were all read and parsed", calls, len(garbage))
+	known.Miss(true, "%d malformed calls of %d bytes were all read and parsed", calls, len(garbage))
 }

@@ -130,7 +130,7 @@ func TestTheIndexAllowsForTheSameMarketsAsTheLog(t *testing.T) {
 func TestABurstOfCreationsDoesNotOutrunTheReserve(t *testing.T) {
 	c := newClusterForABurst(t)
 	c.nearlyFill(c.nodes[:2])
-	c.suspendAfterABurstOfCreations()
+	c.must(c.suspendAfterABurstOfCreations())
 }
 
 // The witness is dead, so the owner needs South, whose disk is far smaller than its own.
@@ -138,7 +138,7 @@ func TestABurstOfCreationsDoesNotOutrunAPeersSmallerReserve(t *testing.T) {
 	c := newClusterForABurst(t)
 	c.nodes[2].kill()
 	c.nearlyFill(c.nodes[1:2])
-	c.suspendAfterABurstOfCreations()
+	c.must(c.suspendAfterABurstOfCreations())
 }
 
 // The creations have waited for South to take over, so it decides them in the turn in which it does.
@@ -173,13 +173,13 @@ func TestABurstJustAsALargePeerDiesDoesNotOutrunASmallerReserve(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "a-spare-small-disk-is-overrun", `a suspension is undecided: .*disk full: south-1`) {
-		return
-	}
+	known := knownissue.Open(t, "a-spare-small-disk-is-overrun")
 	c := newClusterForABurst(t)
 	c.nearlyFill(c.nodes[1:2])
 	c.nodes[2].kill()
-	c.suspendAfterABurstOfCreations()
+	if err := c.suspendAfterABurstOfCreations(); err != nil {
+		known.Miss(strings.Contains(err.Error(), "disk full: south-1"), "%v", err)
+	}
 }
 
 func TestASmallDiskThatIsNotNeededHoldsUpNoCreation(t *testing.T) {
@@ -222,7 +222,7 @@ func (n *diskNode) createInABurst() (created []string) {
 	return created
 }
 
-func (c *diskCluster) suspendAfterABurstOfCreations() {
+func (c *diskCluster) suspendAfterABurstOfCreations() error {
 	north := c.nodes[0]
 	created := north.createInABurst()
 	if len(created) == 0 {
@@ -239,8 +239,9 @@ func (c *diskCluster) suspendAfterABurstOfCreations() {
 	}
 	c.run(5 * time.Second)
 	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != call.OK {
-		c.Errorf("after %d creations, a suspension is undecided: %s", len(created), a.Detail)
+		return fmt.Errorf("after %d creations, a suspension is undecided: %s", len(created), a.Detail)
 	}
+	return nil
 }
 
 func TestResolvesHaveAPartOfTheReserveAndNoMore(t *testing.T) {
@@ -363,16 +364,14 @@ func TestEveryKeyIsResolvedOnFullDisks(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.BelowRequirement(t, "resolve-on-full-disks", "a key stays in doubt") {
-		return
-	}
+	known := knownissue.Requirement(t, "resolve-on-full-disks")
 	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
 	north := c.nodes[0]
 	north.accept(creationOf("north.derby"))
 	c.fillTheRegions()
 	resolved := north.resolveUntilRefused("north.derby")
 	if a := north.insist(10*time.Second, resolveOf("north.derby", "one-more")); a.Code != call.OK {
-		t.Errorf("after %d others, a key stays in doubt: %s", resolved, a.Detail)
+		known.Miss(a.Code.Undecided() && resolved > 0, "after %d others, a key stays in doubt: %s", resolved, a.Detail)
 	}
 }
 

@@ -86,9 +86,7 @@ func TestAShardOutlivesALostEntryThatNoIndexCovers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.BeyondFaultModel(t, "rotted-in-every-copy", "a bet on another market gets") {
-		return
-	}
+	known := knownissue.Limit(t, "rotted-in-every-copy")
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
 	north := c.nodes[0]
 	north.accept(creationOf("north.derby"))
@@ -102,6 +100,6 @@ func TestAShardOutlivesALostEntryThatNoIndexCovers(t *testing.T) {
 		n.start()
 	}
 	if a := north.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != call.OK {
-		t.Errorf("a bet on another market gets %q", a.Detail)
+		known.Miss(a.Code.Undecided(), "a bet on another market gets %q", a.Detail)
 	}
 }

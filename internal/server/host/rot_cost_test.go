@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -12,9 +13,7 @@ func TestRotInTheIndexOfAFullDiskCostsNoRestart(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "rot-costs-more-than-its-entry", "one bad bit restarted the node") {
-		return
-	}
+	known := knownissue.Open(t, "rot-costs-more-than-its-entry")
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 13})
 	south := c.nodes[1]
 	south.accept(creationOf("south.oaks"))
@@ -24,7 +23,7 @@ func TestRotInTheIndexOfAFullDiskCostsNoRestart(t *testing.T) {
 	south.exhaustAndRotIndex("south-0")
 	c.run(time.Minute)
 	if south.boots > 1 {
-		t.Errorf("one bad bit restarted the node: %v", south.exit)
+		known.Miss(south.boots == 2, "one bad bit restarted the node: %v", south.exit)
 	}
 }
 
@@ -32,10 +31,10 @@ func TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "rot-costs-more-than-its-entry", "gave up its later entries") {
-		return
+	known := knownissue.Open(t, "rot-costs-more-than-its-entry").Times(2)
+	for _, id := range rotInTheNewestSegment(t, (*diskNode).kill).amnesiacs() {
+		known.Miss(true, "for one bad bit, the node gave up its later entries of %v", id)
 	}
-	rotInTheNewestSegment(t, (*diskNode).kill)
 }
 
 func TestRotAfterAnOrderlyStopCostsOnlyItsEntry(t *testing.T) {
@@ -44,6 +43,9 @@ func TestRotAfterAnOrderlyStopCostsOnlyItsEntry(t *testing.T) {
 		n.c.must(n.Close())
 		n.Host = nil
 	})
+	if lost := south.amnesiacs(); len(lost) > 0 {
+		t.Errorf("for one bad bit, the node gave up its later entries of %v", lost)
+	}
 	south.c.run(5 * time.Second)
 	if state := south.Disk.Inspect(); state.Found != "intact" || !state.Verified {
 		t.Errorf("its disk was %s, and has the holes %v", state.Found, state.Holes)
@@ -62,21 +64,24 @@ func rotInTheNewestSegment(t *testing.T, stop func(*diskNode)) *diskNode {
 	stop(south)
 	south.rot("the-rotten-bet")
 	south.start()
-	for _, replica := range south.Status().Replicas {
+	return south
+}
+
+// amnesiacs returns the shards of which the node counts as having lost its data.
+func (n *diskNode) amnesiacs() (shards []topology.ShardID) {
+	for _, replica := range n.Status().Replicas {
 		if replica.Amnesiac {
-			t.Errorf("for one bad bit, the node gave up its later entries of %v", replica.Shard)
+			shards = append(shards, replica.Shard)
 		}
 	}
-	return south
+	return shards
 }
 
 func TestRotInAStoppedNodesLastEntryCostsOnlyItsEntry(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "rot-costs-more-than-its-entry", "counts as having lost") {
-		return
-	}
+	known := knownissue.Open(t, "rot-costs-more-than-its-entry")
 	c := newDiskCluster(t, 1, index.Tuning{})
 	south := c.nodes[1]
 	south.accept(creationOf("south.oaks"))
@@ -86,9 +91,7 @@ func TestRotInAStoppedNodesLastEntryCostsOnlyItsEntry(t *testing.T) {
 	south.kill()
 	south.rot("the-rotten-bet")
 	south.start()
-	for _, replica := range south.Status().Replicas {
-		if replica.Amnesiac {
-			t.Errorf("for one bad bit, the node counts as having lost its data of %v", replica.Shard)
-		}
+	for _, id := range south.amnesiacs() {
+		known.Miss(id.Home() == topology.South, "for one bad bit, the node counts as having lost its data of %v", id)
 	}
 }

@@ -14,9 +14,7 @@ func TestAShortLogIsRebuiltPastALostEntry(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "some-rebuilds-stop-at-a-lost-entry", "South cannot take over") {
-		return
-	}
+	known := knownissue.Open(t, "some-rebuilds-stop-at-a-lost-entry")
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
 	north, south := c.nodes[0], c.nodes[1]
 	north.accept(creationOf("north.derby"))
@@ -29,6 +27,6 @@ func TestAShortLogIsRebuiltPastALostEntry(t *testing.T) {
 	south.replaceDisk()
 	north.kill()
 	if a := south.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != call.OK {
-		t.Errorf("South cannot take over: a bet on another market gets %q", a.Detail)
+		known.Miss(a.Code.Undecided(), "South cannot take over: a bet on another market gets %q", a.Detail)
 	}
 }

@@ -329,12 +329,10 @@ func meetSecondLedgerReadOnly(t *testing.T, h *Host, fs *memfs.FS) {
 }
 
 func TestASecondLedgerHoldsADiskThatTookNoChangeAtAll(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "a-second-ledger-can-pass-for-the-first", "it starts again") {
-		return
-	}
+	known := knownissue.Limit(t, "a-second-ledger-can-pass-for-the-first")
 	w := newWorld(t, north)
 	meetSecondLedgerReadOnly(t, w.open(), w.options.Storage.FS.(*memfs.FS))
 	if _, err := Open(w.options); err == nil {
-		t.Error("it starts again, and would let the other ledger's owner replace its last entries")
+		known.Miss(true, "it starts again, and would let the other ledger's owner replace its last entries")
 	}
 }

@@ -102,7 +102,11 @@ func TestAReplacedMachineDoesNotHelpAnOldDiskToLoseABet(t *testing.T) {
 		"it is restarted by hand":   {byHand: true},
 		"it has been stopped":       {stopped: true},
 	} {
-		t.Run(name, func(t *testing.T) { rollBackBeside(t, h) })
+		t.Run(name, func(t *testing.T) {
+			if err := rollBackBeside(t, h); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
@@ -110,14 +114,15 @@ func TestACopiedMachineThatIsRestartedByHandLosesNoBet(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a cluster")
 	}
-	if knownissue.BeyondFaultModel(t, "a-copied-machine-passes-for-a-snapshot", "a key is decided twice") {
-		return
+	known := knownissue.Limit(t, "a-copied-machine-passes-for-a-snapshot")
+	if err := rollBackBeside(t, replacing{copied: true, byHand: true}); err != nil {
+		known.Miss(true, "%v", err)
 	}
-	rollBackBeside(t, replacing{copied: true, byHand: true})
 }
 
 // rollBackBeside has North and a new witness take a bet without South. North's disk then goes back, and the new witness is cut off.
-func rollBackBeside(t *testing.T, h replacing) {
+// It returns an error if the bet's key is then decided again.
+func rollBackBeside(t *testing.T, h replacing) error {
 	c := newDiskCluster(t, 1, index.Tuning{})
 	north, south, old := c.nodes[0], c.nodes[1], c.nodes[2]
 	north.accept(creationOf("north.final"))
@@ -139,8 +144,9 @@ func rollBackBeside(t *testing.T, h replacing) {
 	}
 	c.run(10 * time.Second)
 	if second := south.insist(10*time.Second, rivalBet()); !second.Code.Undecided() {
-		t.Errorf("a key is decided twice: with a stake of %d, and then of %d", first.Bet.Stake, second.Record.Unpack().Bet.Stake)
+		return fmt.Errorf("a key is decided twice: with a stake of %d, and then of %d", first.Bet.Stake, second.Record.Unpack().Bet.Stake)
 	}
+	return nil
 }
 
 // A spare takes the witness's name while North is down, so nobody can vouch for it. The witness must start again, and has lost nothing.

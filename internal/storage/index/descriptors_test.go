@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
@@ -37,15 +38,17 @@ func (f countedFile) Close() error {
 }
 
 func TestAnIndexOpensWithMoreRunsThanDescriptors(t *testing.T) {
-	if knownissue.StillFails(t, "an-index-outgrows-the-descriptors", "too many open files") {
-		return
-	}
+	known := knownissue.Open(t, "an-index-outgrows-the-descriptors")
 	d := newDisk(t, 0)
 	x, _ := d.start()
 	d.grow(x, mergeWidth-1, 100)
 	x = d.open()
 	d.store.FS = &limitedFS{FS: d.fs, left: mergeWidth - 2}
 	restored, err := x.Restore()
-	must(t, err)
-	must(t, findAll(t, x, restored.Applied))
+	if err == nil {
+		err = findAll(t, x, restored.Applied)
+	}
+	if err != nil {
+		known.Miss(errors.Is(err, syscall.EMFILE), "%v", err)
+	}
 }

@@ -312,16 +312,14 @@ func TestABetFromLongBeforeItsMarketKeepsItsRejection(t *testing.T) {
 }
 
 func TestABetFromLongBeforeItsMarketStopsNoNewOne(t *testing.T) {
-	if knownissue.StillFails(t, "an-early-bet-ties-its-market-to-a-store", `bet1.* was not decided: .*the store is down`) {
-		return
-	}
+	known := knownissue.Open(t, "an-early-bet-ties-its-market-to-a-store")
 	o := newThinOwner(t, nil)
 	o.send(betOn("m", 0))
 	o.age()
 	o.send(opening("m"))
 	o.age()
 	o.down = allEntries
-	o.send(betOn("m", 1))
+	o.missForWantOfAStore(known, betOn("m", 1))
 }
 
 func TestASearchOutlivesItsMarketsLinks(t *testing.T) {

@@ -295,11 +295,13 @@ func TestACallerChecksWhomItHasReached(t *testing.T) {
 
 // To South, this is the same as a clock that was slow and has been set right, beside a certificate that has expired.
 func TestAFastClockTakesAPeersOlderCertificate(t *testing.T) {
-	if knownissue.StillFails(t, "a-fast-clock-refuses-certificates", "cannot talk") {
-		return
-	}
+	known := knownissue.Open(t, "a-fast-clock-refuses-certificates")
 	c := newCluster(t)
 	must(t, bootstrap.Issue(c.dir, c.config, c.config.Nodes[0], 100*24*time.Hour))
 	c.reload(c.north)
-	c.requireLinkWithClocksOff(200 * 24 * time.Hour)
+	c.north.SkewClock(200 * 24 * time.Hour)
+	c.south.SkewClock(200 * 24 * time.Hour)
+	if _, err := c.link(); err != nil {
+		known.Miss(strings.Contains(err.Error(), "expired"), "the nodes cannot talk: %v", err)
+	}
 }

@@ -86,11 +86,9 @@ func TestAFloodEvictsOnlyItsOwnHandshakes(t *testing.T) {
 }
 
 func TestAFloodWithTheHintFromAPeersOwnAddressSparesItsHandshake(t *testing.T) {
-	if knownissue.StillFails(t, "a-flood-from-a-nodes-address", "the peer was evicted") {
-		return
-	}
+	known := knownissue.Open(t, "a-flood-from-a-nodes-address")
 	hs := newHandshakes()
-	hs.markHinted(hs.begin("10.0.0.1", func() { t.Error("the peer was evicted") }))
+	hs.markHinted(hs.begin("10.0.0.1", func() { known.Miss(true, "the peer was evicted") }))
 	for range 50 * hs.limit {
 		hs.markHinted(hs.begin("10.0.0.1", func() {}))
 	}

@@ -9,16 +9,14 @@ import (
 
 // A busy machine lengthens round trips as a full link does. The limit on subflows then falls, and grows back only slowly.
 func TestAHotShardKeepsUpThroughLossSoonAfterAQueueHasGone(t *testing.T) {
-	if knownissue.StillFails(t, "busy-machines-miss-the-limits", "of the writes were late") {
-		return
-	}
+	known := knownissue.Open(t, "busy-machines-miss-the-limits")
 	p := newPath(t, 12, 0.01)
 	p.carry(4500, 3*time.Millisecond, time.Second)
 	p.rtt = 3 * pathRTT
 	p.carry(200, 3*time.Millisecond, time.Second)
 	p.rtt = pathRTT
 	if share := p.lateShare(4500, 3*time.Millisecond, 5*time.Second); share > 5 {
-		t.Errorf("%.0f%% of the writes were late", share)
+		known.Miss(share < 70, "%.0f%% of the writes were late", share)
 	}
 }
 

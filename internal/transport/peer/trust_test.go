@@ -86,9 +86,7 @@ func TestDroppingAnAuthorityCutsOffWhoeverDependsOnIt(t *testing.T) {
 }
 
 func TestACertificateThatWasReplacedIsRefused(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "one-certificate-cannot-be-revoked", "the replaced key still gets in") {
-		return
-	}
+	known := knownissue.Limit(t, "one-certificate-cannot-be-revoked")
 	p := newPair(t, 0)
 	n, leaked := p.start(north, 1), p.credentials(south).ForPeer()
 	for _, node := range p.config.Nodes {
@@ -109,6 +107,6 @@ func TestACertificateThatWasReplacedIsRefused(t *testing.T) {
 	}()
 	p.eventually("North hangs up, or takes the frame", func() bool { return hungUp.Load() || n.has("forged") })
 	if n.has("forged") {
-		t.Error("the replaced key still gets in")
+		known.Miss(true, "the replaced key still gets in")
 	}
 }

@@ -2,6 +2,8 @@ package nginx
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -18,6 +20,8 @@ import (
 
 // breaksWithin is the proxy's 3 s, and ample time for a busy machine.
 const breaksWithin = 9 * time.Second
+
+var errSilent = fmt.Errorf("the stream was silent for %v", breaksWithin)
 
 // oneNode is a proxy that sends every call to south-1.
 type oneNode struct {
@@ -57,7 +61,9 @@ func (p oneNode) openStream() (send func() error) {
 		silence := time.AfterFunc(breaksWithin, end)
 		_ = stream.Send(&pb.PlaceBetsRequest{Items: []*pb.Item{{}}}) // Receive says why.
 		_, err := stream.Receive()
-		harness.Must(p.t, harness.Expect(silence.Stop(), "the stream was silent for %v", breaksWithin))
+		if !silence.Stop() {
+			return errSilent
+		}
 		return err
 	}
 }
@@ -68,15 +74,19 @@ func TestAStreamBreaksIfItsNodeFallsSilent(t *testing.T) {
 	send := p.openStream()
 	harness.Must(t, send())
 	p.Fault("pause", "south")
-	harness.Await(t, "the stream to break", func() error { return harness.Expect(send() != nil, "it was answered") })
+	harness.Await(t, "the stream to break", func() error {
+		err := send()
+		if errors.Is(err, errSilent) {
+			t.Fatal(err)
+		}
+		return harness.Expect(err != nil, "it was answered")
+	})
 }
 
 func TestAStreamThatIsOpenedToASilentNodeBreaks(t *testing.T) {
 	t.Parallel()
 	harness.Need(t, "nginx", "nginx", "/usr/sbin")
-	if knownissue.StillFails(t, "nginx-waits-for-a-silent-node", `the stream was silent`) {
-		return
-	}
+	known := knownissue.Open(t, "nginx-waits-for-a-silent-node").Times(8)
 	p := serveOneNode(t)
 	// It takes an idle connection, and nginx does not keep every new one. So many calls come first, in each of several rounds.
 	for range 8 {
@@ -85,7 +95,11 @@ func TestAStreamThatIsOpenedToASilentNodeBreaks(t *testing.T) {
 		}
 		p.Fault("pause", "south")
 		time.Sleep(time.Second) // A signal does not stop every thread at once.
-		harness.Must(t, harness.Expect(p.openStream()() != nil, "a paused node answered"))
+		if err := p.openStream()(); errors.Is(err, errSilent) {
+			known.Miss(true, "%v", err)
+		} else if err == nil {
+			t.Fatal("a paused node answered")
+		}
 		p.Fault("resume", "south")
 	}
 }
