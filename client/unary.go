@@ -119,14 +119,10 @@ func (s *caller) invoke(ctx context.Context, request Request) Result {
 		}
 		m, err := unary(ctx, s.markets.Halt, &v1.HaltRequest{Halt: r.id, AllowPartial: true})
 		return Result{undecided: m.GetUndecided(), full: m.GetFull(), Err: err}
-	case resentWithdrawal:
-		m, err := unary(ctx, s.accounts.ResendWithdrawal, &v1.WithdrawRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount})
-		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
-	case ResentDeposit:
-		m, err := unary(ctx, s.accounts.ResendDeposit, &v1.DepositRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount})
-		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
+	case Resent:
+		return s.resend(ctx, r)
 	case resumeFunds:
-		_, err := unary(ctx, s.accounts.ResumeFunds, &v1.ResumeFundsRequest{})
+		_, err := unary(ctx, s.accounts.ResumeFunds, &v1.ResumeFundsRequest{Loss: r.loss})
 		return Result{Err: err}
 	case haltQuery:
 		m, err := unary(ctx, s.markets.ListHalts, &v1.ListHaltsRequest{})

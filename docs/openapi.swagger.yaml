@@ -966,36 +966,12 @@ paths:
             $ref: '#/definitions/ResolveEntryRequest'
       tags:
         - AccountService
-  /homeward.v1.AccountService/ResendWithdrawal:
-    post:
-      summary: |-
-        ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
-        a new withdrawal, it is decided while funds are on hold, and may leave a debt if the account has had a payout reversed. It needs the role admin.
-      operationId: AccountService_ResendWithdrawal
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/EntryReceipt'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/WithdrawRequest'
-      tags:
-        - AccountService
   /homeward.v1.AccountService/ResendDeposit:
     post:
       summary: |-
-        ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
-        exclusion rejects it. It needs the role admin.
+        ResendDeposit is Deposit for money that was taken in before a salvage or a restore. While funds are on hold for
+        that loss, no limit or exclusion stops it. Like the next two, it needs the role admin and protocol 15. Where its
+        ordinary form would be rejected, it is invalid_argument and records nothing, so that its key stays free.
       operationId: AccountService_ResendDeposit
       responses:
         "200":
@@ -1013,7 +989,58 @@ paths:
           in: body
           required: true
           schema:
-            $ref: '#/definitions/DepositRequest'
+            $ref: '#/definitions/ResendEntryRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/ResendWithdrawal:
+    post:
+      summary: |-
+        ResendWithdrawal is Withdraw for money that was handed over before the loss. It passes the hold, and
+        meanwhile a freeze too. It may then leave a debt of up to what has been reversed in its account since the loss.
+      operationId: AccountService_ResendWithdrawal
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResendEntryRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/ResendDraw:
+    post:
+      summary: |-
+        ResendDraw is for a release, a payout or a reversal that was accepted before the loss. During the hold, and unless the
+        market had closed before the loss, it may overdraw the escrow, and the release of a lost bet is rejected with REASON_UNKNOWN_BET.
+      operationId: AccountService_ResendDraw
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ResendDrawRequest has exactly one of release, payout and reversal.
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResendDrawRequest'
       tags:
         - AccountService
   /homeward.v1.AccountService/ResumeFunds:
@@ -3926,6 +3953,36 @@ definitions:
         description: The last entry that may have left its disk for its region's store.
           Zero if none has.
     description: Replica is one replica's account of itself.
+  ResendDrawRequest:
+    type: object
+    properties:
+      release:
+        $ref: '#/definitions/ReleaseBetRequest'
+      payout:
+        $ref: '#/definitions/PayOutRequest'
+      reversal:
+        $ref: '#/definitions/ReversePayoutRequest'
+      loss:
+        type: string
+        description: As in ResumeFundsRequest.
+      toBeReversed:
+        type: boolean
+        description: The payout's reversal will be sent next. During the hold it then
+          passes a void, and may overdraw any escrow.
+    description: ResendDrawRequest has exactly one of release, payout and reversal.
+  ResendEntryRequest:
+    type: object
+    properties:
+      account:
+        type: string
+      requestId:
+        type: string
+      amount:
+        type: string
+        format: int64
+      loss:
+        type: string
+        description: As in ResumeFundsRequest.
   ResolveBetRequest:
     type: object
     properties:
@@ -4019,6 +4076,12 @@ definitions:
       status and until, its fields are those of Suspension.
   ResumeFundsRequest:
     type: object
+    properties:
+      loss:
+        type: string
+        description: |-
+          The id of the generation that the salvage or the restore began. Any but the cluster's present one is invalid_argument.
+          So is none, if the cluster has had more than one loss.
   ResumeFundsResponse:
     type: object
   ResumeRequest:

@@ -30,6 +30,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Funded slabs](funded-slabs.md): where a funded bet's CPU goes, and why bytes saved so little.
 - [Provisional debits](provisional-debits.md): a limited bet waits for the clocks beside its debit, and the funded big day keeps no history of idle accounts.
 - [The speed of funds](the-speed-of-funds.md): which bets take one round trip, and what else was tried.
+- [One rule for resent requests](resent-requests.md): the ledger alone judges them, and only a hold excuses any.
 - [Reconciling](reconciling.md): after a loss, shards compare sums of their transfers, and rebuild the missing halves by themselves.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.
 - [A region that lags](a-region-that-lags.md) may fall only 3 s behind, unless it is slow or dead.

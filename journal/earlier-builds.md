@@ -9,6 +9,15 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an account's limit](bugs/a-frozen-owner-counts-a-bet-in-yesterday.md). Only if a machine was frozen across midnight UTC: look at the limited accounts' last debits of that day.
 
+## Could harm a ledger, up to `88e2db18`
+
+| What could happen | How to find out whether it did |
+| --- | --- |
+| [Resent money passed a limit or an exclusion, or overdrew an account](bugs/resent-money-needs-no-loss.md), with no loss | An export's entries with `resent` set lie outside any hold |
+| [An earlier loss's file ended a later hold](bugs/an-old-file-ends-a-new-hold.md) | Only after two losses. Compare the second one's withdrawals and exclusions with your own records |
+| `books resend` [had a paid withdrawal or payout rejected](bugs/resend-has-true-lines-rejected.md), or [refused a corrected payout](bugs/a-rebuilt-payout-blocks-the-one-that-it-corrected.md) | It failed until you took the line out. The ledger lacks that customer's debt |
+| It [passed over an exclusion's end, and named no rise that it aborted](bugs/resend-passes-over-terms.md) | Run the file again with this build, which names both |
+
 ## Could harm a ledger, up to `f1015449`
 
 | What could happen | How to find out whether it did |

@@ -14,7 +14,7 @@ import (
 
 func newBooksResend() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "resend (FILE --lines N | --nothing)",
+		Use:   "resend (FILE --lines N | --nothing) [--loss GENERATION]",
 		Short: "After a salvage or a restore, send again what was lost, and let money move",
 		Long: `After a salvage or a restore, nothing is staked or withdrawn until this has succeeded. It
 sends the file's requests in a safe order, and ends the halt and then the hold on funds.
@@ -24,14 +24,16 @@ List all that your own records have as accepted, from a little before the loss, 
 first request ids. The file is CSV, with the columns ` + resend.Header + `.
 A kind is ` + resend.Kinds + `.
 A release needs the columns bet_request_id and cause, and no amount if it asked for all.
-A reversal needs the column payout_request_id, and no amount.
+A reversal needs the column payout_request_id, and no amount. A line of the kind
+refused names a bet that was rejected or aborted, so that no retry of it is accepted.
 Take --lines from whatever made the file. A count of the file itself proves nothing.`,
-		Example: `  homeward books resend since-noon.csv --lines 6
+		Example: `  homeward books resend since-noon.csv --lines 6 --loss 7c1f09aa52e4b3d0
   homeward books resend --nothing`,
 		Args: wantArgs(0, 1),
 	}
 	target := addClusterFlags(cmd)
 	nothing := cmd.Flags().Bool("nothing", false, "say that no such request was lost")
+	loss := cmd.Flags().String("loss", "", "the generation that the salvage or the restore began (required once there has been more than one)")
 	others, queueing := addOthersFlag(cmd), addStoppedFlag(cmd)
 	lines := cmd.Flags().Int("lines", 0, "how many requests the file's maker put in it, without the header (required with a file)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -47,7 +49,7 @@ Take --lines from whatever made the file. A count of the file itself proves noth
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		file.Others, file.Queueing = others(), *queueing
+		file.Loss, file.Others, file.Queueing = *loss, others(), *queueing
 		sdk, err := target.connect("")
 		if err != nil {
 			return err
@@ -62,10 +64,20 @@ Take --lines from whatever made the file. A count of the file itself proves noth
 		case len(report.Gaps)+len(report.Imbalances) > 0:
 			return errors.New("nothing was sent, because the books do not balance: see homeward books check")
 		}
-		if err := file.Send(cmd.Context(), sdk, report.EveryShardOnHold()); err != nil {
+		notes, err := file.Send(cmd.Context(), sdk, report.EveryShardOnHold())
+		w, but := cmd.OutOrStdout(), ""
+		for _, note := range notes {
+			fmt.Fprintln(w, note)
+			but = ", but for any that is named above"
+		}
+		if err != nil {
 			return fmt.Errorf("%w\nthis has not finished, and it is safe to run again", err)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The ledger has the %s that you listed. The loss's halt is over, and money can be staked and withdrawn.\n", words.Count(file.Lines(), "request"))
+		ended := "The loss's halt is over, and money can be staked and withdrawn."
+		if !report.OnHold {
+			ended = "Funds were not on hold, so each was judged as a new request is."
+		}
+		_, err = fmt.Fprintf(w, "The ledger has the %s that you listed%s. %s\n", words.Count(file.Lines(), "request"), but, ended)
 		return err
 	}
 	return cmd

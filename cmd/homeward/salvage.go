@@ -77,10 +77,10 @@ Every other node must answer. If it is interrupted, run it again.`,
 const afterSalvage = `
 Generation %s has begun, halted. Its token is in %s.
 Give each client a new token, and check the ledger against your own records.
-If you have funded accounts, their money is on hold until you run homeward books resend,
-which ends the halt too: see docs/after-a-loss.md. Otherwise:
+If you have funded accounts, their money is on hold until you run homeward books resend
+with --loss %[1]s, which ends the halt too: see docs/after-a-loss.md. Otherwise:
 
-  homeward market reopen --all --halt %s
+  homeward market reopen --all --halt %[3]s
 
 Waiting for owners.
 `

@@ -5,7 +5,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [A backlog of funded bets is not worked off](a-funded-backlog-is-not-worked-off.md)
-- [A rebuilt payout blocks the lost one that it corrected](a-rebuilt-payout-blocks-the-one-that-it-corrected.md)
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
@@ -122,6 +121,11 @@ These, and all below, are mended.
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
 - [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
+- [Resent money passed every guard, with no loss](resent-money-needs-no-loss.md)
+- [An earlier loss's file ended a later loss's hold](an-old-file-ends-a-new-hold.md)
+- [`books resend` had a withdrawal or a payout that was paid rejected for good](resend-has-true-lines-rejected.md)
+- [`books resend` claimed lines that it had not put back](resend-passes-over-terms.md)
+- [A rebuilt payout blocked the lost one that it corrected](a-rebuilt-payout-blocks-the-one-that-it-corrected.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
 - [`books resend` ended the hold without some of a file's lines](resend-ends-the-hold-without-some-lines.md)
 - [A funded bet whose rejection was lost was decided afresh](a-lost-rejection-is-decided-afresh.md)

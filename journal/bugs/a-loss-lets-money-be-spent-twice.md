@@ -22,7 +22,7 @@ A file that is cut exactly between two lines still cannot be told from a shorter
 
 ## Test
 `TestAfterALossOnlyAResentWithdrawalTakesMoneyUntilFundsAreResumed`, `TestOneCommandPutsBackWhatASalvageLost`, the simulator's *a salvage puts funds on hold*, and the scenarios `funds-resent-after-a-salvage` and `funds-resent-after-a-restore`.
-The command's own faults have `TestResendKeepsAHaltThatAloneGuardsLostWithdrawalsAndFreezes`, `TestResendReleasesAllThatIsLeftOnlyAfterEveryPart`, `TestResendKeepsAnExclusionsKeyWhileItsAccountIsFrozen` and `TestAFileThatIsCutInsideALineIsRefused`.
+The command's own faults have `TestResendKeepsAHaltThatAloneGuardsLostWithdrawalsAndFreezes`, `TestResendReleasesAllThatIsLeftOnlyAfterEveryPart`, `TestResendPutsAnExclusionBehindAFreeze` and `TestAFileThatIsCutInsideALineIsRefused`.
 
 ## Cost
 After every salvage or restore, funds wait for the operator, even if nothing was lost. A bet tests one more flag. It needs protocol 13, so a cluster that is salvaged half-way through its upgrade reconciles only once that has finished.

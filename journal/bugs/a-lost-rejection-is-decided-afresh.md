@@ -18,4 +18,5 @@ While the first was expected to fail, it also failed in its set-up: a lost erran
 
 ## Cost
 Reconciling takes a round trip more for each 256 entries that were lost. The walk gives up at an entry that cannot be read for 5 s, and after 1,048,576 entries with nothing to ask about, since it holds up all funded money.
-A refusal beyond that is still decided afresh, as is one that both logs lost.
+A refusal beyond that, one that both logs lost, and a plain account's leave nothing to find. So `books resend` takes them from the operator's records, as lines of the kind `refused`, and resolves each before the halt ends.
+`TestResendPutsBackAPayoutWhoseStakesWereLostAndNamesTheRest` has one. A refusal that no file lists is still decided afresh.

@@ -1,6 +1,6 @@
-# A rebuilt payout blocks the lost one that it corrected
+# A rebuilt payout blocked the lost one that it corrected
 
-**Open.** `books resend` refuses a true file, and funds stay on hold until two lines are taken out. No money is made.
+**Mended.** `books resend` refused a true file, and funds stayed on hold until two lines were taken out. No money was made.
 
 ## How it showed
 An independent check salvaged random histories that had corrections in them.
@@ -10,10 +10,10 @@ A market's shard loses a wrong payout, its reversal and the right payout. Anothe
 The wrong one then never fits, and its reversal has nothing to name.
 
 ## Fix
-None yet. A resent payout would have to overdraw the escrow until its reversal follows, as a rebuilt one may.
+During the hold, [a resent payout that the file reverses](../resent-requests.md) may overdraw the escrow. Its reversal is sent next.
 
 ## Test
-`TestResendPutsBackACorrectionWhoseLastPayoutWasRebuilt` is expected to fail.
+`TestResendPutsBackACorrectionWhoseLastPayoutWasRebuilt`.
 
 ## Cost
-The pair is missing from the ledger. If the wrong winner had withdrawn the money, a deposit must stand in for it, and the ledger does not show their debt.
+If the command stops between the two, the escrow is in debt until it is run again. Funds stay on hold meanwhile.

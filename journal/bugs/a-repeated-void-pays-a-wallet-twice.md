@@ -16,3 +16,5 @@ A release's request id is a hash of its bet's, and a count of the ids that somet
 
 ## Cost
 Voids that run at once may count the same bets. If somebody had used up a void's id and the loss took that record too, the ids differ, and nothing that is left can show it.
+So the file lists each release that a plain wallet has credited, beside the void. It goes first, as part of that void: `TestAVoidsReleaseComesBackUnderTheIDThatAWalletHas`.
+Reserving the ids for voids was not built. A void that loses its race with a payout uses up its own ids, so a count is needed all the same.

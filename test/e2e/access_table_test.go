@@ -42,7 +42,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"GetEntry ReadAccount ReadAccounts", "bets settling cashier compliance funds read", ""},
 	{"ListMarkets ListHalts", "trading settling read", ""},
 	{"ReadFeed", "settling read", ""},
-	{"ReadLog NoteBackup ResendDeposit ResendWithdrawal ResumeFunds", "", ""},
+	{"ReadLog NoteBackup ResendDeposit ResendDraw ResendWithdrawal ResumeFunds", "", ""},
 	{"AddNode DrainNode RemoveNode EmptyRegion ReturnRegion MoveShard Restart CheckRestart CreateToken ListTokens RevokeToken ListActions", "operator", ""},
 	{"Recover", "operator", "operator admin both"},
 	{"Obey peek date", "operator doubted", "operator doubted admin both"},

@@ -129,6 +129,7 @@ func (c *Case) roles(secrets map[string]string) {
 		{"AccountService/ResolveEntry", "{}", "cashier compliance funds"},
 		{"AccountService/ReadAccount", "{}", "bets settling cashier compliance funds read"},
 		{"AccountService/ResendDeposit", "{}", ""},
+		{"AccountService/ResendDraw", "{}", ""},
 		{"AccountService/ResendWithdrawal", "{}", ""},
 		{"BetService/PlaceBet", betJSON(market, "roles", 1), "bets"},
 		{"BetService/ResolveBet", key, "bets"},

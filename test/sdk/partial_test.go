@@ -79,7 +79,7 @@ func TestAVoidThatStopsAfterItsCloseIsInDoubt(t *testing.T) {
 func TestAnEndOfTheHoldThatGetsNoAnswerIsInDoubt(t *testing.T) {
 	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
 		x.refuse(func(topology.ShardID, *schema.Request) bool { return true })
-		err := c.ResumeFunds(t.Context())
+		err := c.ResumeFunds(t.Context(), "")
 		if _, ok := errors.AsType[*client.InDoubtError](err); !ok {
 			t.Errorf("got %v, which means that it recorded nothing", err)
 		}

@@ -412,15 +412,166 @@ func (x *EntryReceipt) GetDurableIn() []string {
 	return nil
 }
 
+type ResendEntryRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Account   string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Amount    int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// As in ResumeFundsRequest.
+	Loss          string `protobuf:"bytes,4,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResendEntryRequest) Reset() {
+	*x = ResendEntryRequest{}
+	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResendEntryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResendEntryRequest) ProtoMessage() {}
+
+func (x *ResendEntryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResendEntryRequest.ProtoReflect.Descriptor instead.
+func (*ResendEntryRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ResendEntryRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ResendEntryRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ResendEntryRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ResendEntryRequest) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
+// ResendDrawRequest has exactly one of release, payout and reversal.
+type ResendDrawRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Release  *ReleaseBetRequest     `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	Payout   *PayOutRequest         `protobuf:"bytes,2,opt,name=payout,proto3" json:"payout,omitempty"`
+	Reversal *ReversePayoutRequest  `protobuf:"bytes,3,opt,name=reversal,proto3" json:"reversal,omitempty"`
+	// As in ResumeFundsRequest.
+	Loss string `protobuf:"bytes,4,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The payout's reversal will be sent next. During the hold it then passes a void, and may overdraw any escrow.
+	ToBeReversed  bool `protobuf:"varint,5,opt,name=to_be_reversed,json=toBeReversed,proto3" json:"to_be_reversed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResendDrawRequest) Reset() {
+	*x = ResendDrawRequest{}
+	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResendDrawRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResendDrawRequest) ProtoMessage() {}
+
+func (x *ResendDrawRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResendDrawRequest.ProtoReflect.Descriptor instead.
+func (*ResendDrawRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ResendDrawRequest) GetRelease() *ReleaseBetRequest {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *ResendDrawRequest) GetPayout() *PayOutRequest {
+	if x != nil {
+		return x.Payout
+	}
+	return nil
+}
+
+func (x *ResendDrawRequest) GetReversal() *ReversePayoutRequest {
+	if x != nil {
+		return x.Reversal
+	}
+	return nil
+}
+
+func (x *ResendDrawRequest) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
+func (x *ResendDrawRequest) GetToBeReversed() bool {
+	if x != nil {
+		return x.ToBeReversed
+	}
+	return false
+}
+
 type ResumeFundsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the generation that the salvage or the restore began. Any but the cluster's present one is invalid_argument.
+	// So is none, if the cluster has had more than one loss.
+	Loss          string `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumeFundsRequest) Reset() {
 	*x = ResumeFundsRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	mi := &file_homeward_v1_account_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +583,7 @@ func (x *ResumeFundsRequest) String() string {
 func (*ResumeFundsRequest) ProtoMessage() {}
 
 func (x *ResumeFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	mi := &file_homeward_v1_account_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +596,14 @@ func (x *ResumeFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeFundsRequest.ProtoReflect.Descriptor instead.
 func (*ResumeFundsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ResumeFundsRequest) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
 }
 
 type ResumeFundsResponse struct {
@@ -456,7 +614,7 @@ type ResumeFundsResponse struct {
 
 func (x *ResumeFundsResponse) Reset() {
 	*x = ResumeFundsResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +626,7 @@ func (x *ResumeFundsResponse) String() string {
 func (*ResumeFundsResponse) ProtoMessage() {}
 
 func (x *ResumeFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +639,7 @@ func (x *ResumeFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeFundsResponse.ProtoReflect.Descriptor instead.
 func (*ResumeFundsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
 }
 
 type GetEntryRequest struct {
@@ -494,7 +652,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[8]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +664,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[8]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +677,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetEntryRequest) GetAccount() string {
@@ -545,7 +703,7 @@ type GetEntryResponse struct {
 
 func (x *GetEntryResponse) Reset() {
 	*x = GetEntryResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +715,7 @@ func (x *GetEntryResponse) String() string {
 func (*GetEntryResponse) ProtoMessage() {}
 
 func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +728,7 @@ func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryResponse.ProtoReflect.Descriptor instead.
 func (*GetEntryResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetEntryResponse) GetEntry() *Entry {
@@ -600,7 +758,7 @@ type ReadAccountRequest struct {
 
 func (x *ReadAccountRequest) Reset() {
 	*x = ReadAccountRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +770,7 @@ func (x *ReadAccountRequest) String() string {
 func (*ReadAccountRequest) ProtoMessage() {}
 
 func (x *ReadAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +783,7 @@ func (x *ReadAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccountRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadAccountRequest) GetAccount() string {
@@ -710,7 +868,7 @@ type ReadAccountResponse struct {
 
 func (x *ReadAccountResponse) Reset() {
 	*x = ReadAccountResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +880,7 @@ func (x *ReadAccountResponse) String() string {
 func (*ReadAccountResponse) ProtoMessage() {}
 
 func (x *ReadAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +893,7 @@ func (x *ReadAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccountResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadAccountResponse) GetBalance() int64 {
@@ -849,7 +1007,7 @@ type Limit struct {
 
 func (x *Limit) Reset() {
 	*x = Limit{}
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1019,7 @@ func (x *Limit) String() string {
 func (*Limit) ProtoMessage() {}
 
 func (x *Limit) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1032,7 @@ func (x *Limit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limit.ProtoReflect.Descriptor instead.
 func (*Limit) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Limit) GetKind() LimitKind {
@@ -942,7 +1100,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_homeward_v1_account_proto_msgTypes[13]
+	mi := &file_homeward_v1_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1112,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[13]
+	mi := &file_homeward_v1_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1125,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restriction) GetVersion() uint64 {
@@ -1022,7 +1180,7 @@ type ReadAccountsRequest struct {
 
 func (x *ReadAccountsRequest) Reset() {
 	*x = ReadAccountsRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[14]
+	mi := &file_homeward_v1_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1192,7 @@ func (x *ReadAccountsRequest) String() string {
 func (*ReadAccountsRequest) ProtoMessage() {}
 
 func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[14]
+	mi := &file_homeward_v1_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1205,7 @@ func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{14}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadAccountsRequest) GetItems() []*ReadAccountItem {
@@ -1075,7 +1233,7 @@ type ReadAccountItem struct {
 
 func (x *ReadAccountItem) Reset() {
 	*x = ReadAccountItem{}
-	mi := &file_homeward_v1_account_proto_msgTypes[15]
+	mi := &file_homeward_v1_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1245,7 @@ func (x *ReadAccountItem) String() string {
 func (*ReadAccountItem) ProtoMessage() {}
 
 func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[15]
+	mi := &file_homeward_v1_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1258,7 @@ func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountItem.ProtoReflect.Descriptor instead.
 func (*ReadAccountItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{15}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadAccountItem) GetAccount() string {
@@ -1168,7 +1326,7 @@ type ReadAccountsResponse struct {
 
 func (x *ReadAccountsResponse) Reset() {
 	*x = ReadAccountsResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[16]
+	mi := &file_homeward_v1_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1338,7 @@ func (x *ReadAccountsResponse) String() string {
 func (*ReadAccountsResponse) ProtoMessage() {}
 
 func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[16]
+	mi := &file_homeward_v1_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1351,7 @@ func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{16}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadAccountsResponse) GetAnswers() []*ReadAccountAnswer {
@@ -1216,7 +1374,7 @@ type ReadAccountAnswer struct {
 
 func (x *ReadAccountAnswer) Reset() {
 	*x = ReadAccountAnswer{}
-	mi := &file_homeward_v1_account_proto_msgTypes[17]
+	mi := &file_homeward_v1_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1386,7 @@ func (x *ReadAccountAnswer) String() string {
 func (*ReadAccountAnswer) ProtoMessage() {}
 
 func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[17]
+	mi := &file_homeward_v1_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1399,7 @@ func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAccountAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{17}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadAccountAnswer) GetReading() *ReadAccountResponse {
@@ -1302,8 +1460,21 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\fEntryReceipt\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.homeward.v1.EntryR\x05entry\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\"\x14\n" +
-	"\x12ResumeFundsRequest\"\x15\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn\"y\n" +
+	"\x12ResendEntryRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x12\n" +
+	"\x04loss\x18\x04 \x01(\tR\x04loss\"\xfa\x01\n" +
+	"\x11ResendDrawRequest\x128\n" +
+	"\arelease\x18\x01 \x01(\v2\x1e.homeward.v1.ReleaseBetRequestR\arelease\x122\n" +
+	"\x06payout\x18\x02 \x01(\v2\x1a.homeward.v1.PayOutRequestR\x06payout\x12=\n" +
+	"\breversal\x18\x03 \x01(\v2!.homeward.v1.ReversePayoutRequestR\breversal\x12\x12\n" +
+	"\x04loss\x18\x04 \x01(\tR\x04loss\x12$\n" +
+	"\x0eto_be_reversed\x18\x05 \x01(\bR\ftoBeReversed\"(\n" +
+	"\x12ResumeFundsRequest\x12\x12\n" +
+	"\x04loss\x18\x01 \x01(\tR\x04loss\"\x15\n" +
 	"\x13ResumeFundsResponse\"J\n" +
 	"\x0fGetEntryRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1366,15 +1537,17 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\x11ReadAccountAnswer\x12:\n" +
 	"\areading\x18\x01 \x01(\v2 .homeward.v1.ReadAccountResponseR\areading\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12,\n" +
-	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error2\xa0\a\n" +
+	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error2\xf0\a\n" +
 	"\x0eAccountService\x12F\n" +
 	"\aDeposit\x12\x1b.homeward.v1.DepositRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12H\n" +
 	"\bWithdraw\x12\x1c.homeward.v1.WithdrawRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12X\n" +
 	"\x10SetAccountStatus\x12$.homeward.v1.SetAccountStatusRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12V\n" +
 	"\x0fSetAccountLimit\x12#.homeward.v1.SetAccountLimitRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12P\n" +
 	"\fResolveEntry\x12 .homeward.v1.ResolveEntryRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12P\n" +
-	"\x10ResendWithdrawal\x12\x1c.homeward.v1.WithdrawRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12L\n" +
-	"\rResendDeposit\x12\x1b.homeward.v1.DepositRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12U\n" +
+	"\rResendDeposit\x12\x1f.homeward.v1.ResendEntryRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12S\n" +
+	"\x10ResendWithdrawal\x12\x1f.homeward.v1.ResendEntryRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12G\n" +
+	"\n" +
+	"ResendDraw\x12\x1e.homeward.v1.ResendDrawRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12U\n" +
 	"\vResumeFunds\x12\x1f.homeward.v1.ResumeFundsRequest\x1a .homeward.v1.ResumeFundsResponse\"\x03\x90\x02\x02\x12L\n" +
 	"\bGetEntry\x12\x1c.homeward.v1.GetEntryRequest\x1a\x1d.homeward.v1.GetEntryResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\vReadAccount\x12\x1f.homeward.v1.ReadAccountRequest\x1a .homeward.v1.ReadAccountResponse\"\x03\x90\x02\x02\x12\\\n" +
@@ -1392,7 +1565,7 @@ func file_homeward_v1_account_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_account_proto_rawDescData
 }
 
-var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_homeward_v1_account_proto_goTypes = []any{
 	(*DepositRequest)(nil),          // 0: homeward.v1.DepositRequest
 	(*WithdrawRequest)(nil),         // 1: homeward.v1.WithdrawRequest
@@ -1400,82 +1573,93 @@ var file_homeward_v1_account_proto_goTypes = []any{
 	(*SetAccountLimitRequest)(nil),  // 3: homeward.v1.SetAccountLimitRequest
 	(*ResolveEntryRequest)(nil),     // 4: homeward.v1.ResolveEntryRequest
 	(*EntryReceipt)(nil),            // 5: homeward.v1.EntryReceipt
-	(*ResumeFundsRequest)(nil),      // 6: homeward.v1.ResumeFundsRequest
-	(*ResumeFundsResponse)(nil),     // 7: homeward.v1.ResumeFundsResponse
-	(*GetEntryRequest)(nil),         // 8: homeward.v1.GetEntryRequest
-	(*GetEntryResponse)(nil),        // 9: homeward.v1.GetEntryResponse
-	(*ReadAccountRequest)(nil),      // 10: homeward.v1.ReadAccountRequest
-	(*ReadAccountResponse)(nil),     // 11: homeward.v1.ReadAccountResponse
-	(*Limit)(nil),                   // 12: homeward.v1.Limit
-	(*Restriction)(nil),             // 13: homeward.v1.Restriction
-	(*ReadAccountsRequest)(nil),     // 14: homeward.v1.ReadAccountsRequest
-	(*ReadAccountItem)(nil),         // 15: homeward.v1.ReadAccountItem
-	(*ReadAccountsResponse)(nil),    // 16: homeward.v1.ReadAccountsResponse
-	(*ReadAccountAnswer)(nil),       // 17: homeward.v1.ReadAccountAnswer
-	(AccountStatus)(0),              // 18: homeward.v1.AccountStatus
-	(*timestamppb.Timestamp)(nil),   // 19: google.protobuf.Timestamp
-	(LimitKind)(0),                  // 20: homeward.v1.LimitKind
-	(LimitPeriod)(0),                // 21: homeward.v1.LimitPeriod
-	(*Entry)(nil),                   // 22: homeward.v1.Entry
-	(Consistency)(0),                // 23: homeward.v1.Consistency
-	(*LimitChange)(nil),             // 24: homeward.v1.LimitChange
-	(*ItemError)(nil),               // 25: homeward.v1.ItemError
+	(*ResendEntryRequest)(nil),      // 6: homeward.v1.ResendEntryRequest
+	(*ResendDrawRequest)(nil),       // 7: homeward.v1.ResendDrawRequest
+	(*ResumeFundsRequest)(nil),      // 8: homeward.v1.ResumeFundsRequest
+	(*ResumeFundsResponse)(nil),     // 9: homeward.v1.ResumeFundsResponse
+	(*GetEntryRequest)(nil),         // 10: homeward.v1.GetEntryRequest
+	(*GetEntryResponse)(nil),        // 11: homeward.v1.GetEntryResponse
+	(*ReadAccountRequest)(nil),      // 12: homeward.v1.ReadAccountRequest
+	(*ReadAccountResponse)(nil),     // 13: homeward.v1.ReadAccountResponse
+	(*Limit)(nil),                   // 14: homeward.v1.Limit
+	(*Restriction)(nil),             // 15: homeward.v1.Restriction
+	(*ReadAccountsRequest)(nil),     // 16: homeward.v1.ReadAccountsRequest
+	(*ReadAccountItem)(nil),         // 17: homeward.v1.ReadAccountItem
+	(*ReadAccountsResponse)(nil),    // 18: homeward.v1.ReadAccountsResponse
+	(*ReadAccountAnswer)(nil),       // 19: homeward.v1.ReadAccountAnswer
+	(AccountStatus)(0),              // 20: homeward.v1.AccountStatus
+	(*timestamppb.Timestamp)(nil),   // 21: google.protobuf.Timestamp
+	(LimitKind)(0),                  // 22: homeward.v1.LimitKind
+	(LimitPeriod)(0),                // 23: homeward.v1.LimitPeriod
+	(*Entry)(nil),                   // 24: homeward.v1.Entry
+	(*ReleaseBetRequest)(nil),       // 25: homeward.v1.ReleaseBetRequest
+	(*PayOutRequest)(nil),           // 26: homeward.v1.PayOutRequest
+	(*ReversePayoutRequest)(nil),    // 27: homeward.v1.ReversePayoutRequest
+	(Consistency)(0),                // 28: homeward.v1.Consistency
+	(*LimitChange)(nil),             // 29: homeward.v1.LimitChange
+	(*ItemError)(nil),               // 30: homeward.v1.ItemError
+	(*Receipt)(nil),                 // 31: homeward.v1.Receipt
 }
 var file_homeward_v1_account_proto_depIdxs = []int32{
-	18, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
-	19, // 1: homeward.v1.SetAccountStatusRequest.until:type_name -> google.protobuf.Timestamp
-	20, // 2: homeward.v1.SetAccountLimitRequest.kind:type_name -> homeward.v1.LimitKind
-	21, // 3: homeward.v1.SetAccountLimitRequest.period:type_name -> homeward.v1.LimitPeriod
-	22, // 4: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
-	22, // 5: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
-	23, // 6: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
-	19, // 7: homeward.v1.ReadAccountRequest.since:type_name -> google.protobuf.Timestamp
-	19, // 8: homeward.v1.ReadAccountRequest.before:type_name -> google.protobuf.Timestamp
-	18, // 9: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
-	22, // 10: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
-	13, // 11: homeward.v1.ReadAccountResponse.restrictions:type_name -> homeward.v1.Restriction
-	12, // 12: homeward.v1.ReadAccountResponse.limits:type_name -> homeward.v1.Limit
-	20, // 13: homeward.v1.Limit.kind:type_name -> homeward.v1.LimitKind
-	21, // 14: homeward.v1.Limit.period:type_name -> homeward.v1.LimitPeriod
-	19, // 15: homeward.v1.Limit.resets_at:type_name -> google.protobuf.Timestamp
-	24, // 16: homeward.v1.Limit.pending:type_name -> homeward.v1.LimitChange
-	18, // 17: homeward.v1.Restriction.status:type_name -> homeward.v1.AccountStatus
-	19, // 18: homeward.v1.Restriction.since:type_name -> google.protobuf.Timestamp
-	19, // 19: homeward.v1.Restriction.until:type_name -> google.protobuf.Timestamp
-	15, // 20: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
-	23, // 21: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
-	19, // 22: homeward.v1.ReadAccountItem.since:type_name -> google.protobuf.Timestamp
-	19, // 23: homeward.v1.ReadAccountItem.before:type_name -> google.protobuf.Timestamp
-	17, // 24: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
-	11, // 25: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
-	25, // 26: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
-	0,  // 27: homeward.v1.AccountService.Deposit:input_type -> homeward.v1.DepositRequest
-	1,  // 28: homeward.v1.AccountService.Withdraw:input_type -> homeward.v1.WithdrawRequest
-	2,  // 29: homeward.v1.AccountService.SetAccountStatus:input_type -> homeward.v1.SetAccountStatusRequest
-	3,  // 30: homeward.v1.AccountService.SetAccountLimit:input_type -> homeward.v1.SetAccountLimitRequest
-	4,  // 31: homeward.v1.AccountService.ResolveEntry:input_type -> homeward.v1.ResolveEntryRequest
-	1,  // 32: homeward.v1.AccountService.ResendWithdrawal:input_type -> homeward.v1.WithdrawRequest
-	0,  // 33: homeward.v1.AccountService.ResendDeposit:input_type -> homeward.v1.DepositRequest
-	6,  // 34: homeward.v1.AccountService.ResumeFunds:input_type -> homeward.v1.ResumeFundsRequest
-	8,  // 35: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
-	10, // 36: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
-	14, // 37: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
-	5,  // 38: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
-	5,  // 39: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
-	5,  // 40: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
-	5,  // 41: homeward.v1.AccountService.SetAccountLimit:output_type -> homeward.v1.EntryReceipt
-	5,  // 42: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
-	5,  // 43: homeward.v1.AccountService.ResendWithdrawal:output_type -> homeward.v1.EntryReceipt
-	5,  // 44: homeward.v1.AccountService.ResendDeposit:output_type -> homeward.v1.EntryReceipt
-	7,  // 45: homeward.v1.AccountService.ResumeFunds:output_type -> homeward.v1.ResumeFundsResponse
-	9,  // 46: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
-	11, // 47: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
-	16, // 48: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
-	38, // [38:49] is the sub-list for method output_type
-	27, // [27:38] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
+	21, // 1: homeward.v1.SetAccountStatusRequest.until:type_name -> google.protobuf.Timestamp
+	22, // 2: homeward.v1.SetAccountLimitRequest.kind:type_name -> homeward.v1.LimitKind
+	23, // 3: homeward.v1.SetAccountLimitRequest.period:type_name -> homeward.v1.LimitPeriod
+	24, // 4: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
+	25, // 5: homeward.v1.ResendDrawRequest.release:type_name -> homeward.v1.ReleaseBetRequest
+	26, // 6: homeward.v1.ResendDrawRequest.payout:type_name -> homeward.v1.PayOutRequest
+	27, // 7: homeward.v1.ResendDrawRequest.reversal:type_name -> homeward.v1.ReversePayoutRequest
+	24, // 8: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
+	28, // 9: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
+	21, // 10: homeward.v1.ReadAccountRequest.since:type_name -> google.protobuf.Timestamp
+	21, // 11: homeward.v1.ReadAccountRequest.before:type_name -> google.protobuf.Timestamp
+	20, // 12: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
+	24, // 13: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
+	15, // 14: homeward.v1.ReadAccountResponse.restrictions:type_name -> homeward.v1.Restriction
+	14, // 15: homeward.v1.ReadAccountResponse.limits:type_name -> homeward.v1.Limit
+	22, // 16: homeward.v1.Limit.kind:type_name -> homeward.v1.LimitKind
+	23, // 17: homeward.v1.Limit.period:type_name -> homeward.v1.LimitPeriod
+	21, // 18: homeward.v1.Limit.resets_at:type_name -> google.protobuf.Timestamp
+	29, // 19: homeward.v1.Limit.pending:type_name -> homeward.v1.LimitChange
+	20, // 20: homeward.v1.Restriction.status:type_name -> homeward.v1.AccountStatus
+	21, // 21: homeward.v1.Restriction.since:type_name -> google.protobuf.Timestamp
+	21, // 22: homeward.v1.Restriction.until:type_name -> google.protobuf.Timestamp
+	17, // 23: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
+	28, // 24: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
+	21, // 25: homeward.v1.ReadAccountItem.since:type_name -> google.protobuf.Timestamp
+	21, // 26: homeward.v1.ReadAccountItem.before:type_name -> google.protobuf.Timestamp
+	19, // 27: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
+	13, // 28: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
+	30, // 29: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
+	0,  // 30: homeward.v1.AccountService.Deposit:input_type -> homeward.v1.DepositRequest
+	1,  // 31: homeward.v1.AccountService.Withdraw:input_type -> homeward.v1.WithdrawRequest
+	2,  // 32: homeward.v1.AccountService.SetAccountStatus:input_type -> homeward.v1.SetAccountStatusRequest
+	3,  // 33: homeward.v1.AccountService.SetAccountLimit:input_type -> homeward.v1.SetAccountLimitRequest
+	4,  // 34: homeward.v1.AccountService.ResolveEntry:input_type -> homeward.v1.ResolveEntryRequest
+	6,  // 35: homeward.v1.AccountService.ResendDeposit:input_type -> homeward.v1.ResendEntryRequest
+	6,  // 36: homeward.v1.AccountService.ResendWithdrawal:input_type -> homeward.v1.ResendEntryRequest
+	7,  // 37: homeward.v1.AccountService.ResendDraw:input_type -> homeward.v1.ResendDrawRequest
+	8,  // 38: homeward.v1.AccountService.ResumeFunds:input_type -> homeward.v1.ResumeFundsRequest
+	10, // 39: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
+	12, // 40: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
+	16, // 41: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
+	5,  // 42: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
+	5,  // 43: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
+	5,  // 44: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
+	5,  // 45: homeward.v1.AccountService.SetAccountLimit:output_type -> homeward.v1.EntryReceipt
+	5,  // 46: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
+	5,  // 47: homeward.v1.AccountService.ResendDeposit:output_type -> homeward.v1.EntryReceipt
+	5,  // 48: homeward.v1.AccountService.ResendWithdrawal:output_type -> homeward.v1.EntryReceipt
+	31, // 49: homeward.v1.AccountService.ResendDraw:output_type -> homeward.v1.Receipt
+	9,  // 50: homeward.v1.AccountService.ResumeFunds:output_type -> homeward.v1.ResumeFundsResponse
+	11, // 51: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
+	13, // 52: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
+	18, // 53: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
+	42, // [42:54] is the sub-list for method output_type
+	30, // [30:42] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_account_proto_init() }
@@ -1493,7 +1677,7 @@ func file_homeward_v1_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_account_proto_rawDesc), len(file_homeward_v1_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,7 @@ const (
 // termsOf names the fields that each operation uses, as the comments on schema.Request give them. fieldsOf adds the rest.
 var termsOf = [schema.Ops]string{
 	schema.Place: betTerms, schema.Debit: betTerms, schema.Agree: betTerms + drawTerms + "After",
-	schema.Release: drawTerms, schema.Credit: drawTerms + "AllLeft", schema.Cancel: "BetRequestID", schema.PayOut: "Amount", schema.ReversePayout: "BetRequestID",
+	schema.Release: drawTerms + "Resent", schema.Credit: drawTerms + "AllLeft", schema.Cancel: "BetRequestID", schema.PayOut: "Amount Resent", schema.ReversePayout: "BetRequestID Resent",
 	schema.Resolve: "OfChange", schema.Get: "OfChange Local", schema.Read: "After Limit Local BetsOnly NewestFirst Since Until", schema.List: "From Limit",
 	schema.Create: "Status Rules Cause", schema.SetStatus: "Status MarketVersion Note Cause", schema.Amend: "MarketVersion Amends Rules Cause",
 	schema.Halt: "Cause", schema.AbortHalt: "Cause", schema.Resume: "Cause", schema.ResumeFunds: "Cause",
@@ -35,6 +35,9 @@ func fieldsOf(req *schema.Request) []string {
 	}
 	if req.Rebuilt && slices.Contains(fields, "ReleaseTerms") {
 		fields = append(fields, "AllLeft")
+	}
+	if req.Resent && req.Op == schema.PayOut {
+		fields = append(fields, "ToBeReversed")
 	}
 	return fields
 }
@@ -64,7 +67,7 @@ func randomRequest(r *rand.Rand, op schema.Op) schema.Request {
 		ReleaseTerms: schema.ReleaseTerms{ReleaseCause: oneOf(r, schema.Cancelled, schema.Lapsed, schema.Void), WholeMarket: yes()},
 		Heard: oneOf(r, schema.Verdict{}, schema.Verdict{Outcome: schema.Accepted},
 			schema.Verdict{Outcome: schema.Rejected, Reason: oneOf(r, schema.InsufficientFunds, schema.LastReason)}),
-		AllLeft: yes(), Rebuilt: r.IntN(4) == 0, Resent: yes(), OfChange: yes(), Local: yes(), BetsOnly: yes(),
+		AllLeft: yes(), Rebuilt: r.IntN(4) == 0, Resent: yes(), ToBeReversed: yes(), OfChange: yes(), Local: yes(), BetsOnly: yes(),
 		Status: schema.Status(r.IntN(int(schema.Excluded) + 1)), Amends: schema.RuleSet(r.IntN(int(schema.EveryRule) + 1)),
 		Note: oneOf(r, "", strings.Repeat("n", schema.MaxNote)),
 		Rules: schema.Rules{

@@ -14,6 +14,7 @@ const (
 	LacksStore   Subcode = iota + 1 // Only this market or account is stuck, because no store gives its old entries.
 	RetriesFirst                    // The shard is deciding again, and lets bets be sent again before it aborts them.
 	Mending                         // What the request needs is damaged, and has yet to be repaired.
+	Unacceptable                    // A resent request would be rejected, and so has been left without a record.
 	// SetAside marks a notice, and not an answer: the write waits for something other than its shard's work, and
 	// needs its place in the window no longer. Its answer follows. No Caller is given one.
 	SetAside

@@ -31,7 +31,8 @@ const (
 	hasTotal
 	isRebuilt // It has no field.
 	hasRefunds
-	isProvisional // Nor has this.
+	isProvisional // Nor has this,
+	isResent      // or this.
 
 	knownExtras = 1<<iota - 1
 )
@@ -155,14 +156,14 @@ func (s *stored) readReversal(r *wire.Reader) {
 		return
 	}
 	if s.Amount, s.escrow, s.paidOut = schema.ReadAmount(r), readEscrow(r), schema.ReadAmount(r); s.MovesFunds() {
-		s.plainEscrow = schema.ReadAmount(r)
+		s.plainEscrow = readEscrow(r)
 	}
 }
 
 func (s *stored) extras() uint8 {
 	return wire.Flag(s.Ref != "", hasRef) | wire.Flag(s.MarketVersion != 0, hasMarketVersion) |
 		wire.Flag(s.NotAfter != 0, hasNotAfter) | wire.Flag(s.statesTotal, hasTotal) | wire.Flag(s.Rebuilt, isRebuilt) |
-		wire.Flag(s.refunds != 0, hasRefunds) | wire.Flag(s.Provisional, isProvisional)
+		wire.Flag(s.refunds != 0, hasRefunds) | wire.Flag(s.Provisional, isProvisional) | wire.Flag(s.Resent, isResent)
 }
 
 func (s *stored) appendExtras(b []byte) []byte {
@@ -191,7 +192,7 @@ func (s *stored) appendExtras(b []byte) []byte {
 
 func (s *stored) readExtras(r *wire.Reader) {
 	flags := r.UintUpTo(knownExtras)
-	s.Rebuilt, s.Provisional = flags&isRebuilt != 0, flags&isProvisional != 0
+	s.Rebuilt, s.Provisional, s.Resent = flags&isRebuilt != 0, flags&isProvisional != 0, flags&isResent != 0
 	if flags&hasRef != 0 {
 		s.Ref = schema.ReadID(r)
 	}

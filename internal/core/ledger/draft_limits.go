@@ -43,8 +43,6 @@ func (g Guard) judge(a *draftedAccount, req *schema.Request, rec *schema.Record)
 	a.limits.advance(&a.account, rec.DecidedAt)
 	var against schema.Reason
 	switch {
-	case rec.Outcome == schema.Rejected && req.Op == schema.Withdraw && req.Resent && a.mayOwe(req.Amount):
-		rec.Outcome, rec.Reason, rec.Resent = schema.Accepted, 0, true
 	case rec.Outcome != schema.Accepted:
 	case req.Op == schema.Deposit && req.Amount <= -a.balance: // It only pays a debt, and so gives nothing to bet with.
 	case req.Op == schema.SetAccountLimit:
@@ -58,19 +56,9 @@ func (g Guard) judge(a *draftedAccount, req *schema.Request, rec *schema.Record)
 	case req.Op == schema.Debit:
 		rec.Provisional = a.limits.bound(schema.Debit) && !isLateInItsDay(rec.DecidedAt)
 	}
-	switch {
-	case against == 0:
-	case req.Op == schema.Deposit && req.Resent: // The money has come in, and was within the rules when it did.
-		rec.Resent = true
-	default:
+	if against != 0 {
 		rec.Outcome, rec.Reason = schema.Rejected, against
 	}
-}
-
-// mayOwe reports whether a resent withdrawal may leave a debt. A loss can keep the reversal of a payout, and lose
-// the withdrawal that had spent it. The charge then comes first, and the customer owes the money all the same.
-func (a *account) mayOwe(amount int64) bool {
-	return a.charged && a.status != schema.Frozen && amount <= schema.MaxDeposit && a.balance > -mostUsed
 }
 
 // isExcluded sees an exclusion behind a freeze too.
@@ -113,7 +101,7 @@ func (g Guard) ClockFor(req *schema.Request, now schema.Micros) ClockNeed {
 		}
 	case schema.Deposit:
 		_, ls := g.draft.accounts.withLimits(req.Account)
-		goesByTime = ls.bound(req.Op) && !req.Resent
+		goesByTime = ls.bound(req.Op) && !HoldOf(g.draft).excuses(req)
 	case schema.SetAccountLimit:
 		_, ls := g.draft.accounts.withLimits(req.Account)
 		goesByTime = ls.raisedBy(req, now)

@@ -18,3 +18,9 @@ func (l *Ledger) FilterBytes() (n int) {
 	}
 	return n
 }
+
+// SetReconciling stands for an Opening, or for the end of all that follows one, and adds nothing to the log.
+func (f *Funds) SetReconciling(on bool) {
+	f.beginLoss()
+	f.reconciling = on
+}

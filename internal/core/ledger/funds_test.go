@@ -102,6 +102,7 @@ func TestOnlyMoneyOpensAnAccount(t *testing.T) {
 		}
 	}
 	resent := cashier(schema.Deposit, "d", 10)
+	r.Funds.SetReconciling(true)
 	resent.Resent = true // No other deposit gets past an exclusion.
 	r.decide(t, resent, 1)
 	if got := r.decide(t, debit("b", 1, 0), 1); got.Reason != schema.AccountFrozen {

@@ -1,14 +1,168 @@
 package ledger
 
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
 // Reconciling can rebuild only what has a second half in some log. A lost withdrawal or self-exclusion has none, and
 // nothing that is left shows whether there was one. So a shard that has reconciled puts its funds on hold: it rejects funded
 // bets as a halt does, and decides no withdrawal but a Resent one, until the operator says that all which was lost has been sent again.
 //
 // The settlement that ends reconciling begins the hold, so there is no moment between the two. The record of a
 // ResumeFunds ends it. That has the form of an aborted halt, under an id that no halt can have.
+//
+// A Resent request has met the rules once, but what came after it may have come back before it. So from the Opening to the end
+// of the hold it passes each rule that such an order could turn against it, and its record then says Resent:
+//
+//	A deposit                 passes limits and exclusions.
+//	A withdrawal              passes a freeze, and may leave a debt of up to what has been taken back from its account since the loss.
+//	A release or a payout     may overdraw the escrow of a market that can have lost bets, since it had not closed.
+//	A payout to be reversed   may overdraw any escrow, and passes a void.
+//
+// At any other time it passes nothing. Either way it is not rejected, since money has
+// changed hands under its key: an owner leaves it undecided instead. See WhyUnacceptable.
 
 // settlesAndHolds is the serial in the settlement that ends reconciling, from protocol 13 on.
 const settlesAndHolds = settlesAll - 1
 
 // OnHold reports whether the shard waits for a ResumeFunds, as applied.
 func (f *Funds) OnHold() bool { return f.onHold }
+
+func (f *Funds) isAfterLoss() bool { return f.reconciling || f.onHold }
+
+// loss is what that rule must know of the time since the Opening. A second loss before the hold has ended is part of the first.
+// Only an owner's decisions depend on it, so a replica that lacks it applies the same records.
+type loss struct {
+	leaps     uint64           // Of the halts, with the Opening's. A market that has changed since is raised by at least as much.
+	takenBack map[string]int64 // By account: charges, and credits that reconciling has undone.
+	unsaved   bool             // See KeepLossOutOfCheckpoints.
+}
+
+// beginLoss is called for each Opening.
+func (f *Funds) beginLoss() {
+	if !f.isAfterLoss() {
+		f.loss.leaps, f.loss.takenBack = f.halts.leaps, nil
+	}
+}
+
+// KeepLossOutOfCheckpoints is for as long as a node of protocol 14 may be given one, since that could not read it.
+func (f *Funds) KeepLossOutOfCheckpoints(out bool) { f.loss.unsaved = out }
+
+// takenBackAfter adds an entry to such a sum.
+func takenBackAfter(sum int64, rec *schema.Record) int64 {
+	switch {
+	case rec.Tagged == schema.KindCharge, rec.UndoesCredit():
+		return sum + min(rec.Amount, mostUsed-sum)
+	case rec.Tagged == schema.KindChargeUndone:
+		return sum - min(rec.Amount, sum)
+	}
+	return sum
+}
+
+// noteTakenBack takes in a half that has just been applied.
+func (f *Funds) noteTakenBack(rec *schema.Record) {
+	if !f.isAfterLoss() {
+		return
+	}
+	if before := f.loss.takenBack[rec.Account]; takenBackAfter(before, rec) != before {
+		f.loss.set(rec.Account, takenBackAfter(before, rec))
+	}
+}
+
+func (l *loss) set(account string, takenBack int64) {
+	if l.takenBack == nil {
+		l.takenBack = map[string]int64{}
+	}
+	l.takenBack[strings.Clone(account)] = takenBack
+}
+
+func (l *loss) append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(b, l.leaps), len(l.takenBack))
+	for _, account := range slices.Sorted(maps.Keys(l.takenBack)) {
+		b = wire.Uint(wire.Bytes(b, account), l.takenBack[account])
+	}
+	return b
+}
+
+func (l *loss) read(r *wire.Reader) {
+	l.leaps, l.takenBack = r.Uint(), nil
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		l.set(r.String(), int64(r.UintUpTo(mostUsed)))
+	}
+}
+
+// Hold is a Draft, as far as it applies the rule above.
+type Hold struct{ draft *Draft }
+
+// HoldOf is good for as long as its draft is.
+func HoldOf(d *Draft) Hold { return Hold{d} }
+
+// excuses reports whether the rule applies to a request.
+func (h Hold) excuses(req *schema.Request) bool {
+	return req.Resent && h.draft.ledger.Funds.isAfterLoss() && !h.draft.resumed
+}
+
+// excuseEntry applies it to a deposit or a withdrawal that has been judged as a new one.
+func (h Hold) excuseEntry(a *account, req *schema.Request, rec *schema.Record) {
+	if rec.Outcome != schema.Rejected || !h.excuses(req) {
+		return
+	}
+	if req.Op == schema.Deposit && rec.Reason != schema.TooMuchMoney || req.Op == schema.Withdraw && h.couldPay(a, req) {
+		rec.Outcome, rec.Reason, rec.Resent = schema.Accepted, 0, true
+	} else if req.Op == schema.Withdraw {
+		rec.Reason = schema.InsufficientFunds // A freeze is not what stops it.
+	}
+}
+
+// couldPay reports whether a lost withdrawal would fit, had it come before all that has been taken back. Any charge that did
+// follow it was lost with it, and so is among those. What is held counts, since no bet is accepted during the hold.
+func (h Hold) couldPay(a *account, req *schema.Request) bool {
+	takenBack, has := h.draft.ledger.Funds.loss.takenBack[req.Account], a.balance+a.held
+	fits := func() bool { return has >= req.Amount-takenBack }
+	for n := h.draft.inFlight.Oldest(); !fits() && h.draft.inFlight.Len() > 0 && n <= h.draft.inFlight.Newest(); n++ {
+		if rec := h.draft.decode(*h.draft.inFlight.At(n)); rec.Account == req.Account { // Another replica may have answered its reversal already.
+			takenBack = takenBackAfter(takenBack, &rec.Record)
+		}
+	}
+	return fits()
+}
+
+// excuseDraw applies it to a release or a payout that has been judged as a new one.
+func (h Hold) excuseDraw(m *market, req *schema.Request, g grounds, rec *stored) {
+	if rec.Outcome == schema.Rejected && h.excuses(req) && (req.ToBeReversed || h.mayLackBets(m)) {
+		again := stored{Record: schema.Record{Resent: true}}
+		m.decide(req, h.draft.halts.over(req.Market), g, rec.DecidedAt, &again)
+		again.Resent = again.Outcome == schema.Accepted
+		*rec = again
+	}
+}
+
+// mayLackBets is false of a market whose close survived, since all its bets are earlier in the same log.
+func (h Hold) mayLackBets(m *market) bool {
+	return m.live() || m.raised >= h.draft.ledger.Funds.loss.leaps
+}
+
+// WhyUnacceptable returns the reason with which Decide would reject a Resent request, or zero. The caller has just seen that its key is Absent.
+//
+// It is zero for the release of a bet that may have been lost. That has nothing to give back, and its rejection aborts the bet's key.
+func (h Hold) WhyUnacceptable(req *schema.Request, now schema.Micros) schema.Reason {
+	var rec stored
+	if req.OnStatement() {
+		a, ls := h.draft.accounts.withLimits(req.Account)
+		GuardOf(h.draft).judgeEntry(&draftedAccount{account: a, limits: slices.Clone(ls)}, req, now, &rec)
+		return rec.Reason
+	}
+	b := h.draft.book(req.Market)
+	m := h.draft.market(b)
+	g, _ := h.draft.grounds(b, req)
+	m.decide(req, h.draft.halts.over(req.Market), g, now, &rec)
+	if h.excuseDraw(m, req, g, &rec); rec.Reason == schema.UnknownBet && h.excuses(req) && h.mayLackBets(m) {
+		return 0
+	}
+	return rec.Reason
+}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"reflect"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -25,5 +27,20 @@ func TestAnOldEndOfReconcilingBeginsNoHold(t *testing.T) {
 	f.beginGeneration(1)
 	if err := f.applySettlement(&stored{settles: settlesAll}, nil, 0); err != nil || f.Reconciling() || f.OnHold() {
 		t.Errorf("got %v, reconciling %v and on hold %v", err, f.Reconciling(), f.OnHold())
+	}
+}
+
+func TestACheckpointKeepsWhatWasTakenBackUnlessAnOlderNodeMayReadIt(t *testing.T) {
+	saved, plain := newFunds(1, &halts{leaps: minLeap}), newFunds(1, &noHalts)
+	saved.beginGeneration(1)
+	saved.loss.set("north.ana", 7)
+	loaded := newFunds(1, &noHalts)
+	if err := loaded.load([][]byte{saved.checkpoint()}); err != nil || !reflect.DeepEqual(loaded.loss, saved.loss) {
+		t.Errorf("got %+v and %v", loaded.loss, err)
+	}
+	saved.KeepLossOutOfCheckpoints(true)
+	plain.openedAt, plain.reconciling, plain.loss.unsaved = 1, true, true
+	if got, want := saved.checkpoint(), plain.checkpoint(); !bytes.Equal(got, want) {
+		t.Errorf("got %x, want %x", got, want)
 	}
 }

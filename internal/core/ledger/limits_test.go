@@ -142,6 +142,7 @@ func TestTheFormatOfLimitsIsFixed(t *testing.T) {
 	const want = "994b034dc892d705d2b4ab0857837000aaec854808173b7fc7aee89ac5fb6022"
 	r, resent, exclusion := newReplica(), cashier(schema.Deposit, "resent", 50), setAccount("self", schema.Excluded, 0)
 	resent.Resent, exclusion.Until = true, 99
+	r.Funds.SetReconciling(true)
 	for _, req := range []schema.Request{
 		setLimit("a", schema.DepositLimit, schema.Weekly, 10), setLimit("b", schema.DepositLimit, schema.Weekly, schema.NoLimit),
 		cashier(schema.Deposit, "over", 11), resent, debit("refunded", 5, 0), exclusion,
@@ -175,20 +176,4 @@ func TestADebtCanAlwaysBePaidAndNoMore(t *testing.T) {
 	r.want(t, 0, setAccount("self", schema.Excluded, 0), 1)
 	r.want(t, 0, cashier(schema.Deposit, "rest", 300), 1)
 	r.want(t, schema.AccountFrozen, cashier(schema.Deposit, "beyond", 1), 1)
-}
-
-func TestOnlyAResentWithdrawalAfterAChargeLeavesADebt(t *testing.T) {
-	r := newReplica()
-	resent := func(id string) schema.Request {
-		req := cashier(schema.Withdraw, id, 500)
-		req.Resent = true
-		return req
-	}
-	r.want(t, 0, cashier(schema.Deposit, "d", 400), 1)
-	r.want(t, schema.InsufficientFunds, resent("uncharged"), 1)
-	r.want(t, 0, chargeOf("c", 400), 1)
-	r.want(t, schema.InsufficientFunds, cashier(schema.Withdraw, "new", 500), 1)
-	if rec := r.want(t, 0, resent("lost"), 1); rec.Balance != -500 || !rec.Resent || r.Funds.CountDebtors() != 0 {
-		t.Errorf("got %+v, and %d debts that pass for lost money", rec, r.Funds.CountDebtors())
-	}
 }

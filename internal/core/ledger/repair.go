@@ -42,6 +42,7 @@ func (l *Ledger) BeganSinceOpening(market string) bool {
 }
 
 func (f *Funds) beginGeneration(entry uint64) {
+	f.beginLoss()
 	f.openedAt, f.openedSerial, f.reconciling = entry, f.serial, true
 	f.transfers.forgetClosed()
 }
@@ -125,9 +126,9 @@ func (f *Funds) mayHaveBeenAccepted(debit *Transfer, heard schema.Verdict) bool 
 }
 
 // covers reports whether an escrow can pay for a release or a payout. A Rebuilt one has been credited
-// already, so it stands even if the stakes that paid for it were lost from both logs.
-func covers(escrow, amount int64, req *schema.Request) bool {
-	return amount <= escrow || req.Rebuilt && fits(max(-escrow, 0), amount, math.MaxInt64)
+// already, so it stands even if the stakes that paid for it were lost from both logs. So may a Resent one: see hold.go.
+func covers(escrow, amount int64, mayOverdraw bool) bool {
+	return amount <= escrow || mayOverdraw && fits(max(-escrow, 0), amount, math.MaxInt64)
 }
 
 // NeedsAnotherRepair reports whether a Rebuilt request would now be rejected for want of its bet or its payout, or of room in its market's escrow.
@@ -144,7 +145,7 @@ func (d *Draft) NeedsAnotherRepair(req *schema.Request) bool {
 		return g.bet.outcome == 0 || !fits(m.staked(), g.bet.remaining, math.MaxInt64)
 	}
 	lacksBet := req.Op == schema.Release && g.bet.outcome == 0
-	return lacksBet || !covers(*m.escrowFor(req.Account), req.Amount, req)
+	return lacksBet || !covers(*m.escrowFor(req.Account), req.Amount, req.Rebuilt)
 }
 
 // readEscrow reads one that may be in debt. A decoder from before protocol 13 refuses those.

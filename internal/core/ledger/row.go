@@ -74,7 +74,7 @@ func readMarket(r *wire.Reader) (m market) {
 	if m.status == 0 {
 		m.blanket, m.unstated = false, status&unstatedBit != 0
 	}
-	m.version, m.escrow = r.Uint(), schema.ReadAmount(r)
+	m.version, m.escrow = r.Uint(), readEscrow(r)
 	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), schema.Micros(r.Uint()), r.Uint()
 	if status&raisedBit != 0 {
 		m.raised = r.Uint()

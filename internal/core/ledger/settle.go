@@ -36,7 +36,7 @@ func (m *market) decideRelease(req *schema.Request, g grounds, rec *stored) {
 		rec.Reason = schema.MarketPaidOut
 	case amount == 0 || amount > g.bet.remaining:
 		rec.Reason = schema.OverRelease
-	case !covers(escrow, amount, req):
+	case !covers(escrow, amount, req.Rebuilt || rec.Resent):
 		rec.Reason = schema.InsufficientEscrow
 	default:
 		rec.Amount, rec.Remaining, rec.escrow = amount, g.bet.remaining-amount, escrow-amount
@@ -53,9 +53,9 @@ func (m *market) decidePayout(req *schema.Request, rec *stored) {
 		rec.Reason = schema.UnknownMarket
 	case req.Heard.Outcome == schema.Rejected:
 		rec.Reason = req.Heard.Reason
-	case !covers(escrow, req.Amount, req):
+	case !covers(escrow, req.Amount, req.Rebuilt || rec.Resent):
 		rec.Reason = schema.InsufficientEscrow
-	case m.voided && !req.Rebuilt:
+	case m.voided && !req.Rebuilt && !(rec.Resent && req.ToBeReversed):
 		// The bets that are still to be released would find their money gone. One that is rebuilt has met this
 		// rule once: the reversal that let its market be voided may have yet to come back, or come back after the void.
 		rec.Reason = schema.MarketVoided
@@ -66,7 +66,7 @@ func (m *market) decidePayout(req *schema.Request, rec *stored) {
 }
 
 // draw takes in an accepted release, payout or reversal. A funded account's release or payout reaches
-// a market that has left memory only if it is rebuilt, since it must overdraw an escrow of zero.
+// a market that has left memory only if it is rebuilt or resent, since it must overdraw an escrow of zero.
 func (m *market) draw(rec *stored) {
 	if rec.Tagged == schema.KindReversal {
 		m.takeBack(rec)

@@ -36,7 +36,9 @@ func AppendRequest(b []byte, req *Request) []byte {
 	case SetAccountLimit:
 		b = AppendCause(wire.Uint(AppendLimitTerms(b, req.LimitTerms), req.Amount), &req.Cause)
 	case PayOut:
-		b = wire.Uint(b, req.Amount)
+		if b = wire.Uint(b, req.Amount); req.Resent {
+			b = wire.Bool(b, req.ToBeReversed)
+		}
 	case Create:
 		b = AppendCause(AppendRules(wire.Uint(b, req.Status), req.Rules), &req.Cause)
 	case Amend:
@@ -102,7 +104,7 @@ func ReadTrustedRequest(r *wire.Reader, req *Request) {
 	case SetAccountLimit:
 		req.LimitTerms, req.Amount, req.Cause = ReadLimitTerms(r), ReadAmount(r), ReadCause(r)
 	case PayOut:
-		req.Amount = ReadAmount(r)
+		req.Amount, req.ToBeReversed = ReadAmount(r), req.Resent && r.Bool()
 	case Amend:
 		req.MarketVersion, req.Amends, req.Rules = r.Uint(), RuleSet(ReadUint8(r)), ReadAllRules(r)
 		req.Cause = ReadCause(r)

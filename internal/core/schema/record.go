@@ -17,7 +17,7 @@ type Record struct {
 	Reason      Reason // Why it was rejected.
 	Rebuilt     bool   // Reconciling wrote it, from the other half of its transfer. See repair.go.
 	Op          Op     // Only on an entry of KindCashier: what was asked for, or Resolve.
-	Resent      bool   // A deposit was let past a limit or an exclusion, or a withdrawal left a debt: see Request.Resent.
+	Resent      bool   // It was accepted only because it had been before a loss: see Request.Resent.
 	Provisional bool   // A limit counts this debit, and its date may not have been checked. See Verdict.EndDay.
 	LimitTerms         // Of a change of limit.
 	Bet         Bet    // Of a bet that was not aborted, or of its debit, which has the next three terms too.

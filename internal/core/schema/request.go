@@ -18,9 +18,9 @@ type Request struct {
 	Heard Verdict // Debit, Credit, Settle, a funded Place or PayOut, and a sweep's Resolve. Only shards set it.
 
 	Rebuilt bool // See Record.Offer.
-	// Resent says that it was answered before a loss. A Deposit then passes any limit or exclusion.
-	// A Withdraw passes the hold, and may overdraw an account that has had a charge.
-	Resent bool
+	// Resent says that a deposit, a withdrawal, a release, a payout or a reversal was accepted before a loss. See ledger/hold.go.
+	Resent       bool
+	ToBeReversed bool // Only on a Resent payout.
 
 	LimitTerms // SetAccountLimit.
 

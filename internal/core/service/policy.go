@@ -168,7 +168,7 @@ func (sv *Service) whyNot(req *schema.Request) *Refusal {
 	if sv.intake.closed != "" {
 		load = p.whileClosed
 	}
-	for _, rule := range [...]rule{p.allowed, load} {
+	for _, rule := range [...]rule{p.allowed, mayResend, load} {
 		if rule == nil {
 			continue
 		}

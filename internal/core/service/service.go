@@ -285,6 +285,7 @@ func (sv *Service) Apply() (more bool) {
 		return false
 	}
 	sv.boundDoubt()
+	sv.ledger.Funds.KeepLossOutOfCheckpoints(before(sv, resentRuleSince))
 	limit := sv.replica.Extent().Applicable
 	for size := 0; sv.ledger.Applied() < limit && size < maxApplyBytes; {
 		e, ok := sv.replica.Entry(sv.ledger.Applied() + 1)

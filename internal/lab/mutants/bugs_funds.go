@@ -269,8 +269,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: pay a funded account from plain escrow", "core/ledger/settle.go",
-		"case !covers(escrow, req.Amount, req):",
-		"case !covers(m.escrow+m.funded, req.Amount, req):",
+		"case !covers(escrow, req.Amount, ",
+		"case !covers(m.escrow+m.funded, req.Amount, ",
 	},
 	{
 		"Funds: take a plain bet on a funded-only market", "core/ledger/market.go",

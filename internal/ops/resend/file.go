@@ -24,7 +24,7 @@ const (
 	// a limit needs limit and period, and an exclusion may have until.
 	Header = "kind,market,account,request_id,amount"
 	// Kinds lists what a line may be.
-	Kinds = "close, void, suspend, exclude, freeze, limit, deposit, release, payout, reversal or withdrawal"
+	Kinds = "close, void, suspend, exclude, freeze, limit, deposit, release, payout, reversal, withdrawal or refused"
 )
 
 var table = input.Table{
@@ -35,8 +35,13 @@ var table = input.Table{
 // prefixSuspension begins the request id of each suspension that homeward market suspend --prefix makes.
 const prefixSuspension = "prefix:"
 
+// prefixVoid begins that of each release that homeward market void makes.
+const prefixVoid = "void:"
+
 // File is requests that were answered as accepted. The zero value has none.
 type File struct {
+	// Loss names the salvage or the restore that the file is for: see [client.Client.ResumeFunds].
+	Loss string
 	// Others is the sum of the requests that the file does not explain, and that the operator vouches for: see [payments.Doubts].
 	Others int64
 	payments.Queueing
@@ -45,6 +50,8 @@ type File struct {
 	lines   map[client.Key]int
 	amounts map[client.Key]int64
 	kinds   map[int]string // By line.
+	// reversed has the keys of the payouts that the file reverses.
+	reversed map[client.Key]bool
 }
 
 // row is one line's fields.
@@ -60,7 +67,7 @@ func Read(from io.Reader, listed int) (*File, error) {
 		return nil, err
 	}
 	var last int
-	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, kinds: map[int]string{}}
+	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, kinds: map[int]string{}, reversed: map[client.Key]bool{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
 		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], fields[9], fields[10], fields[11]}
@@ -73,6 +80,9 @@ func Read(from io.Reader, listed int) (*File, error) {
 		}
 		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
 		f.kinds[line] = r.kind
+		if reversal, ok := request.(client.Reversal); ok {
+			f.reversed[payoutOf(reversal)] = true
+		}
 		if r.kind != "limit" { // That moves no money.
 			f.amounts[keyOf(request)], _ = payments.ParseAmount(r.amount) // It is valid, or there is none.
 		}
@@ -94,10 +104,9 @@ func Read(from io.Reader, listed int) (*File, error) {
 
 // parse holds a line to the rules that the cluster will.
 func (r row) parse() (request client.Request, err error) {
-	if r.outcome != "" && strings.TrimPrefix(strings.ToLower(r.outcome), "outcome_") != "accepted" {
-		return nil, fmt.Errorf("its outcome is %.40q: list only what was accepted", r.outcome)
-	}
-	switch {
+	switch outcome := strings.TrimPrefix(strings.ToLower(r.outcome), "outcome_"); {
+	case outcome != "" && (outcome == "accepted") == (r.kind == "refused"):
+		return nil, fmt.Errorf("its outcome is %.40q: list only what was accepted, and under the kind refused only bets that were not", r.outcome)
 	case r.kind != "limit" && r.limit+r.period != "":
 		return nil, fmt.Errorf("kind %.40q takes no limit or period: to set a limit, give the kind limit", r.kind)
 	case r.kind != "exclude" && r.until != "":
@@ -140,7 +149,7 @@ func (r row) parse() (request client.Request, err error) {
 		check.Op, check.Status = schema.SetAccountStatus, schema.Frozen
 		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountFrozen}
 	case "deposit":
-		check.Op, request = schema.Deposit, client.ResentDeposit{Account: r.account, RequestID: r.requestID, Amount: amount}
+		check.Op, request = schema.Deposit, client.Deposit{Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "withdrawal":
 		check.Op, request = schema.Withdraw, client.Withdrawal{Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "payout":
@@ -151,7 +160,10 @@ func (r row) parse() (request client.Request, err error) {
 	case "release":
 		cause := client.ReleaseCause(pb.ReleaseCause_value["RELEASE_CAUSE_"+strings.ToUpper(r.cause)])
 		check.Op, check.BetRequestID, check.ReleaseCause = schema.Release, r.bet, schema.ReleaseCause(cause)
-		request = client.Release{Market: r.market, Account: r.account, RequestID: r.requestID, BetRequestID: r.bet, Cause: cause, Amount: amount, All: amount == 0}
+		request = client.Release{Market: r.market, Account: r.account, RequestID: r.requestID, BetRequestID: r.bet, Cause: cause, Amount: amount, All: amount == 0,
+			WholeMarket: cause == client.Void && strings.HasPrefix(r.requestID, prefixVoid)}
+	case "refused":
+		check.Op, request = schema.Resolve, client.Resolve{Market: r.market, Account: r.account, RequestID: r.requestID, Kind: client.KindBet}
 	default:
 		return nil, fmt.Errorf("kind %.40q is not valid: use %s", r.kind, Kinds)
 	}
@@ -159,6 +171,11 @@ func (r row) parse() (request client.Request, err error) {
 	isChange := check.Op == schema.SetStatus || check.Op == schema.SetAccountStatus
 	if isChange && r.amount+r.bet+r.cause != "" {
 		return nil, fmt.Errorf("kind %s applies to a whole market or account, so it takes no amount, bet_request_id or cause: to give back one bet's stake, list a release", r.kind)
+	}
+	if r.kind != "release" && r.bet+r.cause != "" {
+		return nil, errors.New("only a release has bet_request_id and cause: leave them empty")
+	} else if r.kind == "refused" && r.amount != "" {
+		return nil, errors.New("a bet that was refused moved no money: leave its amount empty")
 	}
 	check.Tagged = check.Op.Tag()
 	return request, check.Validate()
@@ -176,8 +193,15 @@ func (r row) parseLimit() (client.Request, error) {
 
 // keyOf takes what parse returns.
 func keyOf(request client.Request) client.Key {
-	if change, ok := request.(client.StatusChange); ok {
-		return client.Key{Market: change.Market, RequestID: change.RequestID, Kind: client.KindChange}
+	switch r := request.(type) {
+	case client.StatusChange:
+		return client.Key{Market: r.Market, RequestID: r.RequestID, Kind: client.KindChange}
+	case client.Resolve:
+		return client.Key(r)
 	}
 	return request.(interface{ Key() client.Key }).Key()
+}
+
+func payoutOf(r client.Reversal) client.Key {
+	return client.Payout{Market: r.Market, Account: r.Account, RequestID: r.PayoutRequestID}.Key()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -20,6 +21,10 @@ func amountOf(change client.LimitChange) int64 {
 	return change.Amount
 }
 
+func limitOf(change client.LimitChange) client.LimitChange {
+	return client.LimitChange{Account: change.Account, Kind: change.Kind, Period: change.Period}
+}
+
 // loosens reports whether a change asks for more than an account's limit, and than any rise that is waiting.
 func loosens(change client.LimitChange, limits []*client.Limit) bool {
 	return slices.ContainsFunc(limits, func(l *client.Limit) bool {
@@ -28,47 +33,45 @@ func loosens(change client.LimitChange, limits []*client.Limit) bool {
 	})
 }
 
-// setLimits sends the changes of each limit one after another, with the strictest last.
-func (s *sender) setLimits(ctx context.Context) error {
-	changes := map[client.Key]client.LimitChange{}
-	for _, request := range s.requests("limit") {
-		changes[keyOf(request)] = request.(client.LimitChange)
-	}
-	var cuts []client.LimitChange
-	var rises []client.Request
-	err := s.eachRead(ctx, s.requests("limit"), ofAccount, func(r client.Result, keys []client.Key) error {
-		for _, key := range keys {
-			if loosens(changes[key], r.Account.GetLimits()) {
-				rises = append(rises, client.Resolve(key))
-			} else {
-				cuts = append(cuts, changes[key])
+// limitSetter returns the step that sends some limits' lines, one limit's after another, with the strictest last.
+func (s *sender) limitSetter(lines []client.Request) func(context.Context) error {
+	return func(ctx context.Context) error {
+		changes := map[client.Key]client.LimitChange{}
+		for _, request := range lines {
+			changes[keyOf(request)] = request.(client.LimitChange)
+		}
+		var rises []client.Request
+		err := s.eachRead(ctx, lines, ofAccount, func(r client.Result, keys []client.Key) error {
+			for _, key := range keys {
+				isStricter := func(other client.Key) bool {
+					return limitOf(changes[other]) == limitOf(changes[key]) && amountOf(changes[other]) < amountOf(changes[key])
+				}
+				if loosens(changes[key], r.Account.GetLimits()) {
+					rises = append(rises, client.Resolve(key))
+				} else if slices.ContainsFunc(keys, isStricter) {
+					s.leftOut[s.lines[key]] = fmt.Errorf("a stricter line of that limit overrides it: if this one came last, %s must ask again", key.Account)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		err = s.client.SendAll(ctx, slices.Values(rises), func(resolve client.Request, r client.Result) error {
+			s.turn.Note(r.Err)
+			if key := keyOf(resolve); r.Err == nil && r.Entry.Outcome == client.Aborted {
+				s.leftOut[s.lines[key]] = fmt.Errorf("it would loosen a limit, so it is aborted, and %s must ask again", key.Account)
+				delete(changes, key)
+			}
+			return r.Err
+		})
+		for _, round := range inRounds(slices.Collect(maps.Values(changes))) { // With those that survived, so that their terms are compared.
+			if err == nil {
+				err = s.send(ctx, round)
 			}
 		}
-		return nil
-	})
-	if err == nil {
-		err = s.abort(ctx, rises)
+		return err
 	}
-	for _, round := range inRounds(cuts) {
-		if err == nil {
-			err = s.send(ctx, round)
-		}
-	}
-	return err
-}
-
-func (s *sender) abort(ctx context.Context, resolves []client.Request) error {
-	return s.client.SendAll(ctx, slices.Values(resolves), func(resolve client.Request, r client.Result) error {
-		s.turn.Note(r.Err)
-		key := client.Key(resolve.(client.Resolve))
-		switch {
-		case r.Err != nil:
-			return fmt.Errorf("line %d: %w", s.lines[key], r.Err)
-		case r.Entry.Outcome != client.Aborted && r.Entry.Limit == nil:
-			s.fault(key, fmt.Errorf("the ledger has another entry under its key: see position %d of %s", r.Entry.Position, key.Account))
-		}
-		return nil
-	})
 }
 
 // inRounds puts no two changes of one limit in the same round, and the larger in the earlier.
@@ -76,7 +79,7 @@ func inRounds(changes []client.LimitChange) (rounds [][]client.Request) {
 	slices.SortStableFunc(changes, func(a, b client.LimitChange) int { return cmp.Compare(amountOf(b), amountOf(a)) })
 	earlier := map[client.LimitChange]int{}
 	for _, change := range changes {
-		limit := client.LimitChange{Account: change.Account, Kind: change.Kind, Period: change.Period}
+		limit := limitOf(change)
 		if earlier[limit] == len(rounds) {
 			rounds = append(rounds, nil)
 		}

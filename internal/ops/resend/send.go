@@ -5,64 +5,91 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
-
-// withdrawalsAtOnce is low because each is a call of its own.
-const withdrawalsAtOnce = 64
 
 // Lines returns how many requests the file has.
 func (f *File) Lines() int { return len(f.lines) }
 
 // Send puts every line in the ledger, and ends the halt and the hold that the loss began. The shards
 // must have reconciled. After an error funds may still be on hold, and it is safe to call again.
-func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool) error {
+//
+// It returns what the operator must know, even with an error: each line that the loss has made
+// it impossible to put back, and each market that has paid out stakes which were lost.
+func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool) (notes []string, _ error) {
+	status, err := c.Status(ctx)
+	if err == nil {
+		err = survey.Generation{Generation: status.GetGeneration()}.CheckLoss(f.Loss)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	}
 	batch, err := f.batchOfLoss(ctx, c)
 	if err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
+		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
-	s := &sender{File: f, client: c, batch: batch, onHold: everyShardOnHold, faults: map[int]error{}}
+	s := &sender{File: f, client: c, batch: batch, loss: status.GetGeneration().GetId(), onHold: everyShardOnHold, faults: map[int]error{}, leftOut: map[int]error{}}
 	check := func() error {
-		return s.do(ctx, s.checkVoids, s.checkHold, s.findLookalikes, s.checkMarkets, s.checkExclusions)
+		return s.do(ctx, s.checkVoids, s.checkHold, s.findLookalikes, s.checkMarkets)
 	}
-	return batch.InTurn(ctx, c, f.keysInDoubt, f.Queueing, check, func(turn *payments.Turn) error {
+	err = batch.InTurn(ctx, c, f.keysInDoubt, f.Queueing, check, func(turn *payments.Turn) error {
 		s.turn = turn
 		return s.sendInOrder(ctx)
 	})
+	for _, why := range byLine(s.leftOut) {
+		notes = append(notes, why.Error())
+	}
+	return append(notes, s.overdrafts...), err
 }
 
+// sendInOrder needs no more of the true order than this, since the ledger lets a resent request past what came back before it.
 func (s *sender) sendInOrder(ctx context.Context) error {
-	send := func(kinds ...string) func(context.Context) error {
-		return func(ctx context.Context) error { return s.send(ctx, s.requests(kinds...)) }
+	send := func(requests ...client.Request) func(context.Context) error {
+		return func(ctx context.Context) error { return s.send(ctx, requests) }
 	}
+	wrong, standing := split(s.requests("payout"), func(r client.Request) bool { return s.reversed[keyOf(r)] })
+	rests, parts := split(s.requests("release"), func(r client.Request) bool { return r.(client.Release).All })
+	ofDeposits, ofBets := split(s.requests("limit"), func(r client.Request) bool { return r.(client.LimitChange).Kind == client.DepositLimit })
 	return s.do(ctx,
-		send("close", "void", "suspend", "exclude"), // Plain accounts can bet as soon as the halt ends.
-		s.setLimits, // So that the deposits count against them.
-		send("deposit"),
+		send(s.requests("close", "void", "suspend", "exclude", "refused")...), // Plain accounts can bet as soon as the halt ends.
+		s.limitSetter(ofDeposits), // So that the deposits count against them.
+		send(s.requests("deposit")...),
 		s.endHalts, // No money leaves a market or an account until then.
-		s.checkPayees,
-		s.moveEscrows,
-		s.withdraw,     // It may need all the money above.
-		send("freeze"), // It would have had a withdrawal rejected for good.
+		send(wrong...),
+		s.reverse,      // Each escrow then has all that will stay in it, and all that is still to leave.
+		send(parts...), // The rest of a bet would leave nothing for these, and a void nothing for either.
+		send(rests...),
+		s.void,
+		send(standing...),
+		s.limitSetter(ofBets),             // Winnings that may be older than a limit on losses must make no room under it.
+		send(s.requests("withdrawal")...), // It may need all the money above.
+		send(s.requests("freeze")...),
 		s.awaitDebits,
-		s.client.ResumeFunds,
+		func(ctx context.Context) error { return s.client.ResumeFunds(ctx, s.loss) },
 	)
+}
+
+func split(requests []client.Request, by func(client.Request) bool) (yes, no []client.Request) {
+	for _, r := range requests {
+		if by(r) {
+			yes = append(yes, r)
+		} else {
+			no = append(no, r)
+		}
+	}
+	return yes, no
 }
 
 func (s *sender) do(ctx context.Context, steps ...func(context.Context) error) error {
 	for _, step := range steps {
-		if err := errors.Join(step(ctx), s.err()); err != nil {
+		if err := errors.Join(step(ctx), errors.Join(byLine(s.faults)...)); err != nil {
 			return err
 		}
 	}
@@ -74,8 +101,12 @@ type sender struct {
 	client *client.Client
 	batch  *payments.Batch
 	turn   *payments.Turn
+	loss   string
 	onHold bool
-	faults map[int]error // By line. A step goes on after one, so that the operator can mend them all at once.
+
+	faults     map[int]error // By line. A step goes on after one, so that the operator can mend them all at once.
+	leftOut    map[int]error // Likewise, but the line is true, and no mending would put it back.
+	overdrafts []string
 }
 
 func (s *sender) fault(key client.Key, err error) {
@@ -84,12 +115,11 @@ func (s *sender) fault(key client.Key, err error) {
 	}
 }
 
-func (s *sender) err() error {
-	var all []error
-	for _, line := range slices.Sorted(maps.Keys(s.faults)) {
-		all = append(all, fmt.Errorf("line %d: %w", line, s.faults[line]))
+func byLine(whys map[int]error) (all []error) {
+	for _, line := range slices.Sorted(maps.Keys(whys)) {
+		all = append(all, fmt.Errorf("line %d: %w", line, whys[line]))
 	}
-	return errors.Join(all...)
+	return all
 }
 
 func (s *sender) requests(kinds ...string) (all []client.Request) {
@@ -118,32 +148,29 @@ func (s *sender) checkHold(ctx context.Context) error {
 // on, and the books balance only once each that was open has been refunded.
 func (s *sender) awaitDebits(ctx context.Context) error {
 	report, err := books.Check(ctx, s.client, nil)
-	if err == nil && len(report.Gaps) > 0 {
-		err = errors.New("a transfer is in doubt, and may be the stake of an account that has been stopped since: see homeward books check")
-	}
-	return err
-}
-
-func isFrozen(account string) error {
-	return fmt.Errorf("%s is frozen: end that with homeward account reopen, and add a freeze with a new request id if it should stay so", account)
-}
-
-// release sends those that ask for all that is left last, or they would take what the others need.
-func (s *sender) release(ctx context.Context, releases []client.Request) error {
-	byAll := map[bool][]client.Request{}
-	for _, request := range releases {
-		all := request.(client.Release).All
-		byAll[all] = append(byAll[all], request)
-	}
-	if err := s.send(ctx, byAll[false]); err != nil || len(s.faults) > 0 {
+	if err != nil {
 		return err
+	} else if len(report.Gaps) > 0 {
+		return errors.New("a transfer is in doubt, and may be the stake of an account that has been stopped since: see homeward books check")
 	}
-	return s.send(ctx, byAll[true])
+	for _, o := range report.Overdrafts {
+		s.overdrafts = append(s.overdrafts, fmt.Sprintf("%s has paid out %d more than it holds: a loss took some of its bets, or a reversal that no file has listed", o.Market, o.Amount))
+	}
+	return nil
+}
+
+// reverse leaves out the reversal of a payout that was left out.
+func (s *sender) reverse(ctx context.Context) error {
+	needless, due := split(s.requests("reversal"), func(r client.Request) bool { return s.leftOut[s.lines[payoutOf(r.(client.Reversal))]] != nil })
+	for _, r := range needless {
+		s.leftOut[s.lines[keyOf(r)]] = errors.New("the reversal is not put back, since its payout is not: nothing is owed for either")
+	}
+	return s.send(ctx, due)
 }
 
 // void gives back what is left of every bet, on markets that its lines have already closed.
-func (s *sender) void(ctx context.Context, voids []client.Request) error {
-	for _, request := range voids {
+func (s *sender) void(ctx context.Context) error {
+	for _, request := range s.requests("void") {
 		_, err := s.client.VoidMarket(ctx, keyOf(request).Market, nil)
 		s.fault(keyOf(request), err)
 	}
@@ -151,18 +178,41 @@ func (s *sender) void(ctx context.Context, voids []client.Request) error {
 }
 
 func (s *sender) send(ctx context.Context, requests []client.Request) error {
-	return s.client.SendAll(ctx, slices.Values(requests), func(request client.Request, r client.Result) error {
+	marked := func(yield func(client.Request) bool) {
+		for _, request := range requests {
+			switch request.(type) {
+			case client.Deposit, client.Withdrawal, client.Release, client.Payout, client.Reversal:
+				request = client.Resent{Request: request, Loss: s.loss, ToBeReversed: s.reversed[keyOf(request)]}
+			}
+			if !yield(request) {
+				return
+			}
+		}
+	}
+	return s.client.SendAll(ctx, marked, func(request client.Request, r client.Result) error {
 		s.turn.Note(r.Err)
-		switch key := keyOf(request); {
+		if resent, ok := request.(client.Resent); ok {
+			request = resent.Request
+		}
+		switch key, record := keyOf(request), r.Receipt.Record; {
 		case errors.Is(r.Err, client.ErrConflict):
 			s.fault(key, s.judgeConflict(ctx, request, r.Err))
+		case errors.Is(r.Err, client.ErrInvalid):
+			s.fault(key, r.Err)
 		case r.Err != nil:
 			return fmt.Errorf("line %d: %w", s.lines[key], r.Err)
 		case key.Kind == client.KindEntry:
 			s.fault(key, whyNotAccepted(r.Entry.Outcome, r.Entry.Reason))
-		case key.Kind == client.KindChange && r.Receipt.Reason == pb.Reason_REASON_MARKET_CLOSED: // It takes no bets, which is all that was asked.
+		case key.Kind == client.KindBet && record.Outcome == client.Accepted:
+			s.fault(key, fmt.Errorf("the ledger has accepted that bet, at position %d", record.Position))
+		case key.Kind == client.KindBet:
+		case key.Kind == client.KindChange && record.Reason == pb.Reason_REASON_MARKET_CLOSED: // It takes no bets, which is all that was asked.
+		case record.Reason == pb.Reason_REASON_UNKNOWN_BET:
+			s.leftOut[s.lines[key]] = fmt.Errorf("the release is not put back, since %s has no bet %s of %s, and so none of its stake", key.Market, record.BetRequestId, key.Account)
+		case record.Outcome == client.Rejected && record.Rebuilt:
+			s.leftOut[s.lines[key]] = fmt.Errorf("it is not put back, since reconciling undid it with %v: pay what you owe %s under a new request id", record.Reason, key.Account)
 		default:
-			s.fault(key, whyNotAccepted(r.Receipt.Outcome, r.Receipt.Reason))
+			s.fault(key, whyNotAccepted(record.Outcome, record.Reason))
 		}
 		return nil
 	})
@@ -173,9 +223,16 @@ func (s *sender) send(ctx context.Context, requests []client.Request) error {
 func (s *sender) judgeConflict(ctx context.Context, request client.Request, conflict error) error {
 	switch change := request.(type) {
 	case client.AccountChange:
-		if e, err := s.client.GetEntry(ctx, change.Key()); err != nil || e.Outcome == client.Accepted && e.Status == change.Status && !isReopen(e) {
+		e, err := s.client.GetEntry(ctx, change.Key())
+		if err != nil {
 			return err
 		}
+		change.AccountVersion = e.AccountVersion // The ledger then compares every other term.
+		again, err := s.client.SetAccountStatus(ctx, change)
+		if err != nil {
+			return err
+		}
+		return whyNotAccepted(again.Outcome, again.Reason)
 	case client.Release:
 		r, err := s.client.GetBet(ctx, change.Key())
 		if err != nil {
@@ -190,7 +247,8 @@ func (s *sender) judgeConflict(ctx context.Context, request client.Request, conf
 		if err != nil {
 			return err
 		}
-		askedForIt := r.Status == change.Status && r.Amendment == nil && !isReopen(r)
+		isReopen := r.EndsStop != 0 && !r.BeginsStop // Its status is that of the suspensions which it left.
+		askedForIt := r.Status == change.Status && r.Amendment == nil && !isReopen
 		if r.Outcome == client.Accepted && askedForIt {
 			return nil
 		}
@@ -203,15 +261,6 @@ func (s *sender) judgeConflict(ctx context.Context, request client.Request, conf
 	}
 	return conflict
 }
-
-// stopChange is a record or an entry.
-type stopChange interface {
-	GetBeginsStop() bool
-	GetEndsStop() uint64
-}
-
-// isReopen reports whether a change only ended one of several stops. Its status is then that of those which it left.
-func isReopen(c stopChange) bool { return c.GetEndsStop() != 0 && !c.GetBeginsStop() }
 
 func whyNotAccepted(outcome pb.Outcome, reason pb.Reason) error {
 	switch outcome {
@@ -243,120 +292,4 @@ func (s *sender) endHalts(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (s *sender) withdraw(ctx context.Context) error {
-	lost, err := s.lostWithdrawals(ctx)
-	if err != nil {
-		return err
-	}
-	return s.withdrawAll(ctx, lost)
-}
-
-// withdrawAll sends none unless all would be accepted, since a rejection would use up a key under which money
-// has been handed over. No bet or new withdrawal can take money from an account during the hold.
-func (s *sender) withdrawAll(ctx context.Context, lost map[string][]client.Withdrawal) error {
-	if err := s.checkAccounts(ctx, lost); err != nil || len(s.faults) > 0 {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(withdrawalsAtOnce)
-	for _, withdrawals := range lost {
-		for _, w := range withdrawals {
-			group.Go(func() error {
-				receipt, err := s.client.ResendWithdrawal(ctx, w)
-				s.turn.Note(err)
-				if err == nil {
-					err = whyNotAccepted(receipt.Outcome, receipt.Reason)
-				}
-				if err != nil {
-					return fmt.Errorf("line %d: %w", s.lines[w.Key()], err)
-				}
-				return nil
-			})
-		}
-	}
-	return group.Wait()
-}
-
-// lostWithdrawals returns those whose keys have no entry, by account.
-func (s *sender) lostWithdrawals(ctx context.Context) (map[string][]client.Withdrawal, error) {
-	lost, byLookup := map[string][]client.Withdrawal{}, map[client.Request]client.Withdrawal{}
-	for _, request := range s.byKind["withdrawal"] {
-		byLookup[client.Lookup(keyOf(request))] = request.(client.Withdrawal)
-	}
-	return lost, s.client.SendAll(ctx, maps.Keys(byLookup), func(lookup client.Request, r client.Result) error {
-		switch w := byLookup[lookup]; {
-		case errors.Is(r.Err, client.ErrNotFound):
-			lost[w.Account] = append(lost[w.Account], w)
-		case r.Err != nil:
-			return fmt.Errorf("line %d: %w", s.lines[w.Key()], r.Err)
-		case r.Entry.Outcome != client.Accepted:
-			s.fault(w.Key(), whyNotAccepted(r.Entry.Outcome, r.Entry.Reason))
-		case r.Entry.Kind != pb.EntryKind_ENTRY_KIND_WITHDRAWAL || r.Entry.Amount != w.Amount:
-			s.fault(w.Key(), fmt.Errorf("the ledger has another entry under its key: see position %d of %s", r.Entry.Position, w.Account))
-		}
-		return nil
-	})
-}
-
-func (s *sender) checkAccounts(ctx context.Context, lost map[string][]client.Withdrawal) error {
-	var reads []client.Request
-	for account := range lost {
-		reads = append(reads, client.AccountRead{Account: account})
-	}
-	return s.client.SendAll(ctx, slices.Values(reads), func(read client.Request, r client.Result) error {
-		if r.Err != nil && !errors.Is(r.Err, client.ErrNotFound) {
-			return r.Err
-		}
-		account, sum := read.(client.AccountRead).Account, int64(0)
-		for _, w := range lost[account] {
-			sum += min(w.Amount, math.MaxInt64-sum)
-		}
-		has := r.Account.GetBalance() - r.Account.GetDebt() + r.Account.GetHeld() // What is held is about to be refunded.
-		if has < sum && r.Account != nil {
-			reversed, err := s.reversedSinceTheLoss(ctx, account)
-			if has += reversed; err != nil {
-				return err
-			}
-		}
-		frozen, err := s.hasFreeze(ctx, account, r.Account)
-		switch first := lost[account][0].Key(); {
-		case err != nil:
-			return err
-		case has < sum:
-			s.fault(first, fmt.Errorf("%s has %d, and its lost withdrawals come to %d: add a line for each deposit, payout, release and void that paid for them. "+
-				"Write the rest off with a deposit only if the file has them all, or the account gets that money twice",
-				account, r.Account.GetBalance()-r.Account.GetDebt(), sum))
-		case frozen:
-			s.fault(first, isFrozen(account))
-		}
-		return nil
-	})
-}
-
-// reversalsSince is the first protocol that has them.
-const reversalsSince = 14
-
-// reversedSinceTheLoss adds up the reversals that have reached an account after all that survived. A lost withdrawal may have come before them.
-func (s *sender) reversedSinceTheLoss(ctx context.Context, account string) (sum int64, _ error) {
-	status, err := s.client.Status(ctx)
-	if err != nil {
-		return 0, err
-	}
-	if status.GetProtocol().GetInForce() < reversalsSince {
-		return 0, nil
-	}
-	lastKept := status.GetGeneration().GetNewestKept().AsTime()
-	for read := (client.AccountRead{Account: account, Since: lastKept.Add(time.Microsecond), Limit: schema.MaxPage}); ; {
-		page, err := s.client.ReadAccount(ctx, read)
-		if err != nil || len(page.Entries) == 0 {
-			return sum, err
-		}
-		for _, e := range page.Entries {
-			if read.After = e.Position; e.RecordKind == client.KindReversal && e.Kind == pb.EntryKind_ENTRY_KIND_REVERSAL {
-				sum += e.Amount
-			}
-		}
-	}
 }

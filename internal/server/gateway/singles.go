@@ -60,12 +60,6 @@ var singles = map[string]*single{
 		func(r *schema.Request, m *pb.SetAccountLimitRequest) error {
 			return convert.DecodeLimit(r, m, m.Kind, m.Period, m.Amount)
 		}, convert.EncodeEntryReceipt),
-	homewardv1connect.AccountServiceResendDepositProcedure: singleOf(schema.Deposit,
-		func(r *schema.Request, m *pb.DepositRequest) error {
-			err := convert.DecodeCash(r, schema.Deposit, m, m.Amount)
-			r.Resent = true
-			return err
-		}, convert.EncodeEntryReceipt),
 	homewardv1connect.AccountServiceResolveEntryProcedure: singleOf(schema.Resolve,
 		func(r *schema.Request, m *pb.ResolveEntryRequest) error {
 			return convert.DecodeEntryLookup(r, schema.Resolve, m)

@@ -78,7 +78,8 @@ func TestABetFromTheHoldGetsPastNoStopThatIsResent(t *testing.T) {
 			harness.Must(t, err)
 
 			stranded := b.strandDebit("south.m", "north.ana")
-			harness.Must(t, file.Send(t.Context(), b.sdk, true))
+			_, err = file.Send(t.Context(), b.sdk, true)
+			harness.Must(t, err)
 			receipt, err := b.sdk.PlaceBet(t.Context(), stranded)
 			harness.Must(t, err)
 			if receipt.Outcome == client.Accepted {

@@ -13,7 +13,6 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -158,7 +157,7 @@ func TestALostWithdrawalOfAPayoutThatWasReversedLeavesItsDebt(t *testing.T) {
 	b.command(succeeds, "market reverse "+market+" "+customer+" win")
 	b.salvageWithoutNorth()
 
-	b.command(fails, b.resend(everyColumn+"withdrawal,,"+customer+",bank,501,,\n"), "come to 501")
+	b.command(fails, b.resend(everyColumn+"withdrawal,,"+customer+",bank,501,,\n"), "line 2", "its account has too little")
 	b.command(succeeds, b.resend(everyColumn+"withdrawal,,"+customer+",bank,500,,\n"))
 	if a := b.account(customer); a.Debt != 500 {
 		t.Errorf("the account ends as %v", a)
@@ -168,9 +167,6 @@ func TestALostWithdrawalOfAPayoutThatWasReversedLeavesItsDebt(t *testing.T) {
 
 // The market's shard loses a whole correction. The right winner's shard keeps the credit, so that payout is rebuilt, and takes the escrow.
 func TestResendPutsBackACorrectionWhoseLastPayoutWasRebuilt(t *testing.T) {
-	if knownissue.StillFails(t, "a-rebuilt-payout-blocks-the-one-that-it-corrected", `its payout wrong is not in the ledger`) {
-		return
-	}
 	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
 	market, winner := b.nameIn("north/0"), b.nameIn("south/1")
 	loser := market
@@ -192,4 +188,7 @@ payout,M,L,wrong,1000,
 reversal,M,L,wrong,,wrong
 payout,M,W,right,1000,
 `)))
+	b.awaitBalance(loser, 0)
+	b.awaitBalance(winner, 1000)
+	b.command(succeeds, "books check")
 }

@@ -76,7 +76,8 @@ func (b *bank) payersIn(batch, market, account string) map[string]payer {
 				return err
 			}
 			f.Queueing = q
-			return f.Send(ctx, b.sdk, true)
+			_, err = f.Send(ctx, b.sdk, true)
+			return err
 		}
 	}
 	return map[string]payer{

@@ -21,6 +21,13 @@ func (b *bank) resend(text string) string {
 	return fmt.Sprintf("books resend %s --lines %d", path, strings.Count(text, "\n")-1)
 }
 
+// loss returns the name of the newest.
+func (b *bank) loss() string {
+	status, err := b.sdk.Status(b.t.Context())
+	harness.Must(b.t, err)
+	return status.Generation.Id
+}
+
 // salvageWithoutNorth loses all that was answered since south-1 was killed, and waits for the shards to reconcile.
 func (b *bank) salvageWithoutNorth() {
 	b.Fault("wipe", "north-1")
@@ -67,7 +74,7 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 		"deposit,," + customer + ",007,1000\nclose," + lost + ",,full-time,\n"
 	b.command(fails, resend("deposit,,"+customer+",7,1000\n"), "007")
 	b.command(fails, b.resend(everyColumn+"release,"+lost+",123,kept,10,b1,lapsed\n"), "but 00123 has")
-	b.command(fails, resend(allButThePayout), "line 3: "+customer+" has -100")
+	b.command(fails, resend(allButThePayout), "line 3", "its account has too little")
 	b.command(fails, "books check", "funds are on hold")
 	b.want("MARKET_CLOSED", bet(lost, "plain", "late", 1))
 
@@ -92,7 +99,7 @@ func TestResendKeepsAHaltThatAloneGuardsLostWithdrawalsAndFreezes(t *testing.T) 
 	b.AwaitEveryCopy()
 	b.Fault("kill", "south-1")
 	b.salvageWithoutNorth()
-	harness.Await(t, "the hold to end", func() error { return b.sdk.ResumeFunds(t.Context()) })
+	harness.Await(t, "the hold to end", func() error { return b.sdk.ResumeFunds(t.Context(), "") })
 
 	for _, line := range []string{"withdrawal,,north.ana,bank,500,,\n", "freeze,,north.ana,inquiry,,,\n"} {
 		b.command(fails, b.resend(everyColumn+"deposit,,north.ana,cash,1,,\n"+line), "nothing was sent", "funds are not on hold")
@@ -113,7 +120,7 @@ func TestResendReleasesAllThatIsLeftOnlyAfterEveryPart(t *testing.T) {
 	const theRest = everyColumn + "release,north.m,north.ana,rest,,b,lapsed\n"
 
 	// A part that fails shows the order without a race: the rest must not have been sent at all.
-	b.command(fails, b.resend(theRest+"release,north.m,north.ana,slip,300,b,lapsed\n"), "line 3", "REASON_OVER_RELEASE")
+	b.command(fails, b.resend(theRest+"release,north.m,north.ana,slip,300,b,lapsed\n"), "line 3", "its bet has less left")
 	if staked := b.escrow("north.m"); staked != 100 {
 		t.Fatalf("%d is still staked, want 100", staked)
 	}
@@ -121,22 +128,18 @@ func TestResendReleasesAllThatIsLeftOnlyAfterEveryPart(t *testing.T) {
 	b.awaitBalance("north.ana", 100)
 }
 
-func TestResendKeepsAnExclusionsKeyWhileItsAccountIsFrozen(t *testing.T) {
-	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+func TestResendPutsAnExclusionBehindAFreeze(t *testing.T) {
+	b := open(t, oneOfEach)
 	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 100})
 	frozen := b.accept(client.AccountChange{Account: "north.ana", RequestID: "inquiry", Status: client.AccountFrozen})
-	exclude := b.resend(everyColumn + "exclude,,north.ana,self,,,\n")
-	b.command(fails, exclude, "line 2: north.ana is frozen")
-
+	for range 2 {
+		b.command(succeeds, b.resend(everyColumn+"exclude,,north.ana,self,,,\n"))
+	}
+	b.want("ACCOUNT_FROZEN", client.Withdrawal{Account: "north.ana", RequestID: "bank", Amount: 1})
 	b.accept(client.AccountChange{Account: "north.ana", RequestID: "cleared", Status: client.AccountOpen, AccountVersion: frozen.Entry.Version})
-	b.command(succeeds, exclude)
 	if a := b.account("north.ana"); a.Status != client.AccountExcluded {
 		t.Errorf("the account ends as %v", a)
 	}
-
-	// A later freeze is no obstacle to an exclusion that the ledger has.
-	b.accept(client.AccountChange{Account: "north.ana", RequestID: "again", Status: client.AccountFrozen})
-	b.command(succeeds, exclude)
 }
 
 func TestResendJudgesASuspensionByItsOwnRecord(t *testing.T) {
@@ -257,7 +260,7 @@ func TestResendKeepsTheKeysOfLinesWhoseMarketOrAccountWasLost(t *testing.T) {
 	const lost = everyColumn + "close,north.late,,end,,,\npayout,north.m,north.house,fee,5,,\n"
 	b.command(fails, b.resend(lost), "line 2: there is no market north.late")
 	b.create("north.late")
-	b.command(fails, b.resend(lost), "line 3: there is no account north.house")
+	b.command(fails, b.resend(lost), "line 3", "there is no such account")
 	b.command(succeeds, b.resend(lost+"deposit,,north.house,float,1,,\n"))
 	b.awaitBalance("north.house", 6)
 }
@@ -280,7 +283,7 @@ func TestResendMakesALostVoidBeforeTheWithdrawalThatItPaidFor(t *testing.T) {
 
 	withdrawal, void := everyColumn+"withdrawal,,"+name+",bank,1000,,\n", "void,"+name+",,,,,\n"
 	b.command(fails, b.resend(withdrawal+void+"payout,"+name+","+name+",win,5,,\n"), "line 4: line 3 voids its market")
-	b.command(fails, b.resend(withdrawal), "release and void that paid for them")
+	b.command(fails, b.resend(withdrawal), "release and void that paid for it")
 	for range 2 {
 		b.command(succeeds, b.resend(withdrawal+void))
 	}
@@ -294,7 +297,7 @@ func TestResendMakesALostVoidBeforeTheWithdrawalThatItPaidFor(t *testing.T) {
 func TestResendSendsNothingWithoutTheRightCount(t *testing.T) {
 	b := open(t, oneOfEach)
 	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 100})
-	send, _, _ := strings.Cut(b.resend(everyColumn+"deposit,,north.ana,cash,5,,\nexclude,,north.ana,self,,,\n"), " --lines")
+	send, _, _ := strings.Cut(b.resend(everyColumn+"deposit,,north.ana,cash,5,,\nexclude,,north.bo,self,,,\n"), " --lines")
 	b.command(fails, send, "nothing was sent", "give --lines")
 	b.command(fails, send+" --lines 3", "nothing was sent", "fewer requests")
 	b.command(fails, send+" --lines 1", "nothing was sent", "more requests")

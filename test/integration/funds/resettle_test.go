@@ -118,7 +118,7 @@ func TestResendPutsBackACorrectionAndItsDebt(t *testing.T) {
 	resend := func(lines ...string) string {
 		return b.resend("kind,market,account,request_id,amount,payout_request_id\n" + strings.Join(lines, "\n") + "\n")
 	}
-	b.command(fails, resend(lines[2]), "line 2: its payout wrong is not in the ledger")
+	b.command(fails, resend(lines[2]), "line 2", "its payout is not in the ledger")
 	for range 2 {
 		b.command(succeeds, resend(lines...))
 	}

@@ -1,8 +1,6 @@
 package upgrade
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -18,10 +16,6 @@ func TestStopsOfProtocol12OutlastLaterOnes(t *testing.T) {
 	c.operateWith(older, "account freeze north.bo")
 	c.install(newer)
 	c.Restart()
-
-	lost := filepath.Join(t.TempDir(), "lost.csv")
-	harness.Must(t, os.WriteFile(lost, []byte("kind,market,account,request_id,amount\nexclude,,north.bo,self,\n"), 0o600))
-	c.refuse(newer, "books resend --lines 1 "+lost, "north.bo is frozen")
 
 	c.operate("account freeze north.ana")
 	c.operate("account reopen north.ana --account-version 3", "the account stays excluded")

@@ -46,12 +46,15 @@ const (
 	// AccountServiceResolveEntryProcedure is the fully-qualified name of the AccountService's
 	// ResolveEntry RPC.
 	AccountServiceResolveEntryProcedure = "/homeward.v1.AccountService/ResolveEntry"
-	// AccountServiceResendWithdrawalProcedure is the fully-qualified name of the AccountService's
-	// ResendWithdrawal RPC.
-	AccountServiceResendWithdrawalProcedure = "/homeward.v1.AccountService/ResendWithdrawal"
 	// AccountServiceResendDepositProcedure is the fully-qualified name of the AccountService's
 	// ResendDeposit RPC.
 	AccountServiceResendDepositProcedure = "/homeward.v1.AccountService/ResendDeposit"
+	// AccountServiceResendWithdrawalProcedure is the fully-qualified name of the AccountService's
+	// ResendWithdrawal RPC.
+	AccountServiceResendWithdrawalProcedure = "/homeward.v1.AccountService/ResendWithdrawal"
+	// AccountServiceResendDrawProcedure is the fully-qualified name of the AccountService's ResendDraw
+	// RPC.
+	AccountServiceResendDrawProcedure = "/homeward.v1.AccountService/ResendDraw"
 	// AccountServiceResumeFundsProcedure is the fully-qualified name of the AccountService's
 	// ResumeFunds RPC.
 	AccountServiceResumeFundsProcedure = "/homeward.v1.AccountService/ResumeFunds"
@@ -83,12 +86,16 @@ type AccountServiceClient interface {
 	SetAccountLimit(context.Context, *connect.Request[v1.SetAccountLimitRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal, or a change of status or limit.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
-	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
-	// a new withdrawal, it is decided while funds are on hold, and may leave a debt if the account has had a payout reversed. It needs the role admin.
-	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
-	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
-	// exclusion rejects it. It needs the role admin.
-	ResendDeposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. While funds are on hold for
+	// that loss, no limit or exclusion stops it. Like the next two, it needs the role admin and protocol 15. Where its
+	// ordinary form would be rejected, it is invalid_argument and records nothing, so that its key stays free.
+	ResendDeposit(context.Context, *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendWithdrawal is Withdraw for money that was handed over before the loss. It passes the hold, and
+	// meanwhile a freeze too. It may then leave a debt of up to what has been reversed in its account since the loss.
+	ResendWithdrawal(context.Context, *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendDraw is for a release, a payout or a reversal that was accepted before the loss. During the hold, and unless the
+	// market had closed before the loss, it may overdraw the escrow, and the release of a lost bet is rejected with REASON_UNKNOWN_BET.
+	ResendDraw(context.Context, *connect.Request[v1.ResendDrawRequest]) (*connect.Response[v1.Receipt], error)
 	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
 	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
 	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
@@ -146,17 +153,24 @@ func NewAccountServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
-		resendWithdrawal: connect.NewClient[v1.WithdrawRequest, v1.EntryReceipt](
+		resendDeposit: connect.NewClient[v1.ResendEntryRequest, v1.EntryReceipt](
+			httpClient,
+			baseURL+AccountServiceResendDepositProcedure,
+			connect.WithSchema(accountServiceMethods.ByName("ResendDeposit")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resendWithdrawal: connect.NewClient[v1.ResendEntryRequest, v1.EntryReceipt](
 			httpClient,
 			baseURL+AccountServiceResendWithdrawalProcedure,
 			connect.WithSchema(accountServiceMethods.ByName("ResendWithdrawal")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
-		resendDeposit: connect.NewClient[v1.DepositRequest, v1.EntryReceipt](
+		resendDraw: connect.NewClient[v1.ResendDrawRequest, v1.Receipt](
 			httpClient,
-			baseURL+AccountServiceResendDepositProcedure,
-			connect.WithSchema(accountServiceMethods.ByName("ResendDeposit")),
+			baseURL+AccountServiceResendDrawProcedure,
+			connect.WithSchema(accountServiceMethods.ByName("ResendDraw")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
@@ -198,8 +212,9 @@ type accountServiceClient struct {
 	setAccountStatus *connect.Client[v1.SetAccountStatusRequest, v1.EntryReceipt]
 	setAccountLimit  *connect.Client[v1.SetAccountLimitRequest, v1.EntryReceipt]
 	resolveEntry     *connect.Client[v1.ResolveEntryRequest, v1.EntryReceipt]
-	resendWithdrawal *connect.Client[v1.WithdrawRequest, v1.EntryReceipt]
-	resendDeposit    *connect.Client[v1.DepositRequest, v1.EntryReceipt]
+	resendDeposit    *connect.Client[v1.ResendEntryRequest, v1.EntryReceipt]
+	resendWithdrawal *connect.Client[v1.ResendEntryRequest, v1.EntryReceipt]
+	resendDraw       *connect.Client[v1.ResendDrawRequest, v1.Receipt]
 	resumeFunds      *connect.Client[v1.ResumeFundsRequest, v1.ResumeFundsResponse]
 	getEntry         *connect.Client[v1.GetEntryRequest, v1.GetEntryResponse]
 	readAccount      *connect.Client[v1.ReadAccountRequest, v1.ReadAccountResponse]
@@ -231,14 +246,19 @@ func (c *accountServiceClient) ResolveEntry(ctx context.Context, req *connect.Re
 	return c.resolveEntry.CallUnary(ctx, req)
 }
 
+// ResendDeposit calls homeward.v1.AccountService.ResendDeposit.
+func (c *accountServiceClient) ResendDeposit(ctx context.Context, req *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return c.resendDeposit.CallUnary(ctx, req)
+}
+
 // ResendWithdrawal calls homeward.v1.AccountService.ResendWithdrawal.
-func (c *accountServiceClient) ResendWithdrawal(ctx context.Context, req *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error) {
+func (c *accountServiceClient) ResendWithdrawal(ctx context.Context, req *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return c.resendWithdrawal.CallUnary(ctx, req)
 }
 
-// ResendDeposit calls homeward.v1.AccountService.ResendDeposit.
-func (c *accountServiceClient) ResendDeposit(ctx context.Context, req *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error) {
-	return c.resendDeposit.CallUnary(ctx, req)
+// ResendDraw calls homeward.v1.AccountService.ResendDraw.
+func (c *accountServiceClient) ResendDraw(ctx context.Context, req *connect.Request[v1.ResendDrawRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.resendDraw.CallUnary(ctx, req)
 }
 
 // ResumeFunds calls homeward.v1.AccountService.ResumeFunds.
@@ -279,12 +299,16 @@ type AccountServiceHandler interface {
 	SetAccountLimit(context.Context, *connect.Request[v1.SetAccountLimitRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal, or a change of status or limit.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
-	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
-	// a new withdrawal, it is decided while funds are on hold, and may leave a debt if the account has had a payout reversed. It needs the role admin.
-	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
-	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
-	// exclusion rejects it. It needs the role admin.
-	ResendDeposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. While funds are on hold for
+	// that loss, no limit or exclusion stops it. Like the next two, it needs the role admin and protocol 15. Where its
+	// ordinary form would be rejected, it is invalid_argument and records nothing, so that its key stays free.
+	ResendDeposit(context.Context, *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendWithdrawal is Withdraw for money that was handed over before the loss. It passes the hold, and
+	// meanwhile a freeze too. It may then leave a debt of up to what has been reversed in its account since the loss.
+	ResendWithdrawal(context.Context, *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendDraw is for a release, a payout or a reversal that was accepted before the loss. During the hold, and unless the
+	// market had closed before the loss, it may overdraw the escrow, and the release of a lost bet is rejected with REASON_UNKNOWN_BET.
+	ResendDraw(context.Context, *connect.Request[v1.ResendDrawRequest]) (*connect.Response[v1.Receipt], error)
 	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
 	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
 	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
@@ -338,6 +362,13 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	accountServiceResendDepositHandler := connect.NewUnaryHandler(
+		AccountServiceResendDepositProcedure,
+		svc.ResendDeposit,
+		connect.WithSchema(accountServiceMethods.ByName("ResendDeposit")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	accountServiceResendWithdrawalHandler := connect.NewUnaryHandler(
 		AccountServiceResendWithdrawalProcedure,
 		svc.ResendWithdrawal,
@@ -345,10 +376,10 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
-	accountServiceResendDepositHandler := connect.NewUnaryHandler(
-		AccountServiceResendDepositProcedure,
-		svc.ResendDeposit,
-		connect.WithSchema(accountServiceMethods.ByName("ResendDeposit")),
+	accountServiceResendDrawHandler := connect.NewUnaryHandler(
+		AccountServiceResendDrawProcedure,
+		svc.ResendDraw,
+		connect.WithSchema(accountServiceMethods.ByName("ResendDraw")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -392,10 +423,12 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 			accountServiceSetAccountLimitHandler.ServeHTTP(w, r)
 		case AccountServiceResolveEntryProcedure:
 			accountServiceResolveEntryHandler.ServeHTTP(w, r)
-		case AccountServiceResendWithdrawalProcedure:
-			accountServiceResendWithdrawalHandler.ServeHTTP(w, r)
 		case AccountServiceResendDepositProcedure:
 			accountServiceResendDepositHandler.ServeHTTP(w, r)
+		case AccountServiceResendWithdrawalProcedure:
+			accountServiceResendWithdrawalHandler.ServeHTTP(w, r)
+		case AccountServiceResendDrawProcedure:
+			accountServiceResendDrawHandler.ServeHTTP(w, r)
 		case AccountServiceResumeFundsProcedure:
 			accountServiceResumeFundsHandler.ServeHTTP(w, r)
 		case AccountServiceGetEntryProcedure:
@@ -433,12 +466,16 @@ func (UnimplementedAccountServiceHandler) ResolveEntry(context.Context, *connect
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResolveEntry is not implemented"))
 }
 
-func (UnimplementedAccountServiceHandler) ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error) {
+func (UnimplementedAccountServiceHandler) ResendDeposit(context.Context, *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResendDeposit is not implemented"))
+}
+
+func (UnimplementedAccountServiceHandler) ResendWithdrawal(context.Context, *connect.Request[v1.ResendEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResendWithdrawal is not implemented"))
 }
 
-func (UnimplementedAccountServiceHandler) ResendDeposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResendDeposit is not implemented"))
+func (UnimplementedAccountServiceHandler) ResendDraw(context.Context, *connect.Request[v1.ResendDrawRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResendDraw is not implemented"))
 }
 
 func (UnimplementedAccountServiceHandler) ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error) {

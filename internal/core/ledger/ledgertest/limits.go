@@ -146,7 +146,8 @@ func (m *model) safeguard(req *schema.Request, e *schema.Record, now schema.Micr
 		counted := slices.ContainsFunc(limitsOf(entries, now), func(l schema.Limit) bool { return l.Kind != schema.DepositLimit && l.Amount != schema.NoLimit })
 		e.Provisional = counted && periodOf(schema.Daily, now) == periodOf(schema.Daily, now+5e6)
 	}
-	if e.Reason != 0 && req.Resent {
+	// No scenario ends the reconciling that an opening begins.
+	if e.Reason != 0 && req.Resent && slices.ContainsFunc(m.halts, func(halt schema.Record) bool { return halt.Leap != 0 }) {
 		e.Reason, e.Resent = 0, true
 	}
 }
