@@ -4386,6 +4386,14 @@ definitions:
           $ref: '#/definitions/Overdraft'
         description: The markets whose funded escrows are in debt. They are paged
           with debts, where each one's name has a Debt that may be empty.
+      serial:
+        type: string
+        format: uint64
+        description: How many records of money it has, and the number among those
+          of its oldest open transfer, or zero.
+      oldestOpen:
+        type: string
+        format: uint64
     description: ShardBooks sums up the funded money of one shard, at one point in
       its log.
   Side:

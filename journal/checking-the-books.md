@@ -27,6 +27,8 @@ Our first version counted every receipt that stood alone. Its verdicts were righ
 receipts whose sendings were not yet read. A receipt now counts only once a later pass has ended.
 On real processes it then raised false alarms, because it skipped the records in the message that has the sums.
 
+A gap that stays is a loss only [once its sender has closed what it had open](bugs/books-check-takes-a-wait-for-a-loss.md).
+
 A debt fails the check, although the signed sums still balance. It is money that was spent and no longer deposited, and a deposit clears it.
 
 ## A backup's cut

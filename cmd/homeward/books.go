@@ -17,6 +17,9 @@ func newBooks() *cobra.Command {
 	return cmd
 }
 
+// cannotTell is the exit status of a check that has found nothing against the books, and has not done all of its job.
+const cannotTell = 2
+
 func newBooksCheck() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check [FOLDER_OR_URL]",
@@ -26,6 +29,7 @@ what each shard has sent to another has arrived. It exits 1 if money was made or
 and names each account with a debt, and each pair of shards that disagree. It also names
 each account whose bets or payouts a salvage or a restore could not keep.
 Until homeward books resend has been run after such a loss, it exits 1 and names each request.
+It exits 2 if it cannot tell, because it cannot read every shard or money is still on its way.
 
 A running cluster is checked under any load, without reading its history. That needs a
 token with the role read. A backup or a store is read whole, and needs no cluster.`,
@@ -62,13 +66,18 @@ token with the role read. A backup or a store is read whole, and needs no cluste
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		report, err := check(args)
-		if report == nil {
-			return err
+		switch {
+		case report == nil:
+			return exitStatus{cannotTell, fmt.Errorf("%w: %w", books.ErrCannotTell, err)}
+		case *asJSON:
+			err = errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(report), report.Err(), err)
+		default:
+			err = errors.Join(report.Print(cmd.OutOrStdout()), report.Err(), err)
 		}
-		if *asJSON {
-			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(report), report.Err(), err)
+		if err != nil && report.Verdict != books.NotBalanced {
+			return exitStatus{cannotTell, err}
 		}
-		return errors.Join(report.Print(cmd.OutOrStdout()), report.Err(), err)
+		return err
 	}
 	return cmd
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -36,5 +37,16 @@ func fail(cmd *cobra.Command, err error) {
 		time.AfterFunc(lastWordsTime, func() { os.Exit(1) })
 	}
 	fmt.Fprintln(os.Stderr, "homeward:", err)
+	if chosen, ok := errors.AsType[exitStatus](err); ok {
+		os.Exit(chosen.status)
+	}
 	os.Exit(1)
 }
+
+// exitStatus is an error that scripts must be able to tell from the command's others.
+type exitStatus struct {
+	status int
+	error
+}
+
+func (e exitStatus) Unwrap() error { return e.error }

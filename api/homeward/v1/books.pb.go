@@ -48,7 +48,10 @@ type ShardBooks struct {
 	// It has reconciled, and accepts no funded bet or withdrawal until AccountService.ResumeFunds.
 	OnHold bool `protobuf:"varint,12,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	// The markets whose funded escrows are in debt. They are paged with debts, where each one's name has a Debt that may be empty.
-	Overdrafts    []*Overdraft `protobuf:"bytes,13,rep,name=overdrafts,proto3" json:"overdrafts,omitempty"`
+	Overdrafts []*Overdraft `protobuf:"bytes,13,rep,name=overdrafts,proto3" json:"overdrafts,omitempty"`
+	// How many records of money it has, and the number among those of its oldest open transfer, or zero.
+	Serial        uint64 `protobuf:"varint,14,opt,name=serial,proto3" json:"serial,omitempty"`
+	OldestOpen    uint64 `protobuf:"varint,15,opt,name=oldest_open,json=oldestOpen,proto3" json:"oldest_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +175,20 @@ func (x *ShardBooks) GetOverdrafts() []*Overdraft {
 		return x.Overdrafts
 	}
 	return nil
+}
+
+func (x *ShardBooks) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *ShardBooks) GetOldestOpen() uint64 {
+	if x != nil {
+		return x.OldestOpen
+	}
+	return 0
 }
 
 // Overdraft is what a market has paid out beyond the stakes that a salvage or a restore has left it.
@@ -457,7 +474,7 @@ var File_homeward_v1_books_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_books_proto_rawDesc = "" +
 	"\n" +
-	"\x17homeward/v1/books.proto\x12\vhomeward.v1\"\xba\x03\n" +
+	"\x17homeward/v1/books.proto\x12\vhomeward.v1\"\xf3\x03\n" +
 	"\n" +
 	"ShardBooks\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
@@ -476,7 +493,10 @@ const file_homeward_v1_books_proto_rawDesc = "" +
 	"\aon_hold\x18\f \x01(\bR\x06onHold\x126\n" +
 	"\n" +
 	"overdrafts\x18\r \x03(\v2\x16.homeward.v1.OverdraftR\n" +
-	"overdrafts\";\n" +
+	"overdrafts\x12\x16\n" +
+	"\x06serial\x18\x0e \x01(\x04R\x06serial\x12\x1f\n" +
+	"\voldest_open\x18\x0f \x01(\x04R\n" +
+	"oldestOpen\";\n" +
 	"\tOverdraft\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xc9\x01\n" +

@@ -31,7 +31,7 @@ const chunksPerStep, marketsPerStep = 12, 2048
 // caller must then call CountBooks between other work, and try again once that has returned false.
 func (f *Funds) TryBooks() *Books {
 	if f.accounts.census == nil {
-		f.accounts.census = &census{sums: Books{Debts: map[string]int64{}}}
+		f.accounts.census = new(census)
 	}
 	if f.CountBooks() {
 		return nil
@@ -43,6 +43,7 @@ func (f *Funds) TryBooks() *Books {
 	b := c.sums
 	b.Accounts, b.OpenTransfers, b.Reconciling, b.OnHold = f.accounts.count, f.CountTransfers(), f.reconciling, f.onHold
 	b.Deposited, b.Withdrawn, b.Undone = uint64(f.deposited)+f.withdrawn, f.withdrawn, maps.Clone(f.undone)
+	b.Debts, b.Serial, b.OldestOpen = f.accounts.debts.snapshot(), f.serial, f.transfers.open.oldest()
 	b.Flows = map[topology.ShardID]schema.Flows{}
 	for i, shard := range f.flows.shards {
 		b.Flows[shard] = f.flows.items[i]
@@ -83,9 +84,6 @@ func (f *Funds) CountBooks() (more bool) {
 func (c *census) add(a *accountSlot) {
 	c.sums.Balances += a.balance
 	c.sums.Held += a.held
-	if a.balance < 0 {
-		c.sums.SetDebt(a.id(), -a.balance, a.charged)
-	}
 }
 
 // beforeChange is told of each account that is about to change, or has just been added.
@@ -97,10 +95,6 @@ func (c *census) beforeChange(as *accounts, ref keyed.Ref) {
 	a := as.slot(ref)
 	c.sums.Balances -= a.balance
 	c.sums.Held -= a.held
-	if a.balance < 0 {
-		delete(c.sums.Debts, a.id())
-		delete(c.sums.Charged, a.id())
-	}
 	c.changing = ref
 }
 

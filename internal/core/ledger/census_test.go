@@ -14,8 +14,10 @@ func TestBooksThatTakeManyStepsAreRightAsOfTheLast(t *testing.T) {
 	change := func(newOnes int) {
 		id := fmt.Sprint("north.a", random.IntN(accounts+newOnes))
 		a := l.Funds.accounts.change(id)
+		before := *a
 		a.balance = random.Int64N(100) - 5
 		a.held, balances[id] = 2*a.balance, a.balance
+		l.Funds.accounts.noteDebt(&before, l.Funds.accounts.slot(l.Funds.accounts.changed))
 
 		id = fmt.Sprint("north.m", random.IntN(markets+newOnes))
 		b := l.books.find(l.hasher.hashMarket(id), id)
@@ -52,8 +54,15 @@ func TestBooksThatTakeManyStepsAreRightAsOfTheLast(t *testing.T) {
 	got := l.Funds.TryBooks()
 	inAccounts, debts := sum(balances)
 	inMarkets, overdrawn := sum(escrows)
-	if got.Balances != inAccounts || got.Held != 2*inAccounts || got.Escrow != inMarkets || !maps.Equal(got.Debts, debts) || !maps.Equal(got.Overdrawn, overdrawn) {
+	for range 3000 { // The books are read beside the node's loop, and must stay as they were.
+		change(1000)
+	}
+	gotDebts := map[string]int64{}
+	for d := range got.Debts.After("") {
+		gotDebts[d.Account] = d.Amount
+	}
+	if got.Balances != inAccounts || got.Held != 2*inAccounts || got.Escrow != inMarkets || !maps.Equal(gotDebts, debts) || !maps.Equal(got.Overdrawn, overdrawn) {
 		t.Errorf("got %d, %d and %d, with %d and %d debts; want %d and %d, with %d and %d",
-			got.Balances, got.Held, got.Escrow, len(got.Debts), len(got.Overdrawn), inAccounts, inMarkets, len(debts), len(overdrawn))
+			got.Balances, got.Held, got.Escrow, len(gotDebts), len(got.Overdrawn), inAccounts, inMarkets, len(debts), len(overdrawn))
 	}
 }

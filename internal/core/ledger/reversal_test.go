@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -83,7 +84,7 @@ func TestWhatWasSpentOfAReversedPayoutIsADebt(t *testing.T) {
 	s.Reversal(key, 50).Take(3)
 
 	books := s.Ledger(shard).Books()
-	if v := s.Ledger(shard).Funds.Account(key.Account); v.Debt != 30 || v.Status != schema.Frozen || !books.Charged[key.Account] {
+	if v := s.Ledger(shard).Funds.Account(key.Account); v.Debt != 30 || v.Status != schema.Frozen || !slices.Equal(slices.Collect(books.Debts.After("")), []ledger.Debt{{Account: key.Account, Amount: 30, FromReversals: true}}) {
 		t.Errorf("the account is %+v, and the books %+v", v, books)
 	}
 	if n := s.Ledger(shard).Funds.CountDebtors(); n != 0 {

@@ -77,3 +77,16 @@ func (s *bySerial) all() []*Transfer {
 	slices.SortFunc(all, func(a, b *Transfer) int { return cmp.Compare(a.Serial, b.Serial) })
 	return all
 }
+
+// oldest returns the lowest serial, or zero.
+func (s *bySerial) oldest() (serial uint64) {
+	for straggler := range s.stragglers {
+		serial = min(cmp.Or(serial, straggler), straggler)
+	}
+	for _, slot := range s.ring {
+		if slot.Transfer != nil {
+			serial = min(cmp.Or(serial, slot.serial), slot.serial)
+		}
+	}
+	return serial
+}

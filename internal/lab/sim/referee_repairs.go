@@ -143,7 +143,11 @@ func (ref *referee) sawBooks(r *replica, books *ledger.Books, asOf shardlog.Poin
 			undone[account] = u
 		}
 	}
-	if !maps.Equal(books.Debts, debts) || !maps.Equal(books.Undone, undone) {
-		ref.fail("the books name every shortfall", "%v shows debts %v and undoings %v, and its log has %v and %v", r, books.Debts, books.Undone, debts, undone)
+	shown := map[string]int64{}
+	for d := range books.Debts.After("") {
+		shown[d.Account] = d.Amount
+	}
+	if !maps.Equal(shown, debts) || !maps.Equal(books.Undone, undone) {
+		ref.fail("the books name every shortfall", "%v shows debts %v and undoings %v, and its log has %v and %v", r, shown, books.Undone, debts, undone)
 	}
 }

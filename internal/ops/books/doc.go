@@ -5,5 +5,6 @@
 // transfers that are on their way. A flow has a hash of its transfers, so two errors cannot cancel out.
 //
 // The shards cannot be read at one moment. live.go and logs.go each say how they tell a transfer that is
-// on its way from one that is lost. Either way the answer is exact: one missing penny is found under any load.
+// on its way from one that is lost. Either way the answer is exact: one missing penny is found under any load,
+// and a check that cannot tell says so.
 package books

@@ -12,6 +12,14 @@ type route struct {
 	back              bool // Releases, payouts and reversals take it, and not stakes.
 }
 
+// sender returns the shard that keeps the route's transfers open until they have arrived.
+func (r route) sender() topology.ShardID {
+	if r.back {
+		return r.markets
+	}
+	return r.accounts
+}
+
 // half is what one record does to a transfer.
 type half struct {
 	route

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -53,8 +54,14 @@ func transferOf(e *client.Entry) schema.Key {
 	return schema.Key{Market: e.Market, Account: e.Account, RequestID: e.RequestId}.As(schema.Kind(e.RecordKind))
 }
 
+// Statements is where entries are read. A *client.Client is one.
+type Statements interface {
+	ReadAccount(context.Context, client.AccountRead) (*client.Account, error)
+	Statement(ctx context.Context, account string, after uint64) iter.Seq2[*client.Entry, error]
+}
+
 // NameUndone fills in the Requests of each of the report's Undone.
-func (r *Report) NameUndone(ctx context.Context, c *client.Client) error {
+func (r *Report) NameUndone(ctx context.Context, c Statements) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(statementsAtOnce)
 	for i := range r.Undone {
@@ -64,7 +71,7 @@ func (r *Report) NameUndone(ctx context.Context, c *client.Client) error {
 }
 
 // name reads the statement back from its end, until it has found all that the sums tell of.
-func (u *Undone) name(ctx context.Context, c *client.Client) error {
+func (u *Undone) name(ctx context.Context, c Statements) error {
 	head, err := c.ReadAccount(ctx, client.AccountRead{Account: u.Account})
 	if err != nil {
 		return err
@@ -78,7 +85,8 @@ func (u *Undone) name(ctx context.Context, c *client.Client) error {
 			if err != nil {
 				return err
 			}
-			if e.Rebuilt && (e.Kind == refund || e.Kind == reversal) {
+			completesReversal := e.Kind == reversal && e.RecordKind == pb.RecordKind_RECORD_KIND_REVERSAL // It undoes no request.
+			if e.Rebuilt && (e.Kind == refund || e.Kind == reversal) && !completesReversal {
 				unnamed[e.Kind] -= e.Amount
 				u.Requests = append(u.Requests, requestOf(transferOf(e), e.Amount))
 			}

@@ -36,7 +36,7 @@ func nameFrom(t *testing.T, feed Cluster) (*Report, string) {
 	for _, id := range topology.Shards(1) {
 		shards[id] = &ledger.Books{}
 	}
-	report := newReport(shards, nil)
+	report := newReport(shards, nil, nil)
 	if err := report.NameFromFeed(t.Context(), feed, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -69,5 +69,33 @@ func TestARefundedBetIsNamedIfItsRejectionWasLost(t *testing.T) {
 	})
 	if len(report.LostRejections) != 1 || !strings.Contains(text, "refused the bet lost of north.ana on south.final, for 40") || report.Err() != nil {
 		t.Errorf("it ends with %v, and says:\n%s", report.Err(), text)
+	}
+}
+
+// statement is that of any account.
+type statement []*client.Entry
+
+func (s statement) ReadAccount(context.Context, client.AccountRead) (*client.Account, error) {
+	return &client.Account{Position: uint64(len(s))}, nil
+}
+
+func (s statement) Statement(_ context.Context, _ string, after uint64) iter.Seq2[*client.Entry, error] {
+	return func(yield func(*client.Entry, error) bool) {
+		for i := after; i < uint64(len(s)) && yield(s[i], nil); i++ {
+		}
+	}
+}
+
+func TestAReversalThatStandsIsNotNamedAsUndone(t *testing.T) {
+	taken := func(position uint64, id string, of pb.RecordKind) *client.Entry {
+		return &pb.Entry{
+			Position: position, Kind: pb.EntryKind_ENTRY_KIND_REVERSAL, RecordKind: of, Rebuilt: true,
+			Market: "south.final", Account: "north.ana", RequestId: id, Amount: 500,
+		}
+	}
+	report := &Report{Undone: []Undone{{Account: "north.ana", Reversed: 500}}}
+	err := report.NameUndone(t.Context(), statement{taken(1, "undone", pb.RecordKind_RECORD_KIND_PAYOUT), taken(2, "stands", pb.RecordKind_RECORD_KIND_REVERSAL)})
+	if named := report.Undone[0].Requests; err != nil || len(named) != 1 || named[0].RequestID != "undone" {
+		t.Errorf("got %v and %v", named, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,11 +25,20 @@ import (
 // before it is received, so if the sums have it as received, the first pass has its sending. A lone
 // sending in a later pass is a new transfer, and is left out. One in the first pass may be new too,
 // and then cancels within seconds. A route is proven as soon as the lone halves close its gap exactly.
+//
+// No length of time shows that a gap which stays is a loss: a transfer stays open for as long as an outage or a backlog lasts.
+// But once its sender has closed every transfer that it had open after the first pass, nothing can come to close the gap.
 
 const (
-	// patience outlasts a failover and the sweep of an abandoned debit.
+	// patience outlasts a failover and the sweep of an abandoned debit. It is spent only while the cluster can be read.
 	patience  = 15 * time.Second
 	passPause = 100 * time.Millisecond
+	// A pass spends no more of it than longestPass, since any longer one has waited for an owner.
+	longestPass = time.Second
+	// askEvery spaces the questions about open transfers. Each makes the owners count their accounts again.
+	askEvery = 3 * time.Second
+	// pastEveryName asks for no debts.
+	pastEveryName = "~"
 )
 
 // Cluster is what is checked. A *client.Client is one.
@@ -38,30 +48,51 @@ type Cluster interface {
 
 // Check checks a running cluster. It reads no history. If interrupted is not nil, it is told why each node was left.
 func Check(ctx context.Context, cluster Cluster, interrupted func(error)) (*Report, error) {
-	c := &liveCheck{cluster: cluster, interrupted: interrupted, lone: map[uint64]*loneHalf{}}
+	c := &liveCheck{cluster: cluster, interrupted: interrupted, lone: map[uint64]*loneHalf{}, marks: map[string]uint64{}, settled: map[string]bool{}}
 	if err := c.readSums(ctx); err != nil {
 		return nil, err
 	}
-	left := maps.Clone(c.unproven)
-	var deadline time.Time
-	// Only a pass that begins after the deadline is sure to have all that arrived in time, however
-	// slow its reader. The receipts in that pass count once another has followed it.
-	for late := 0; len(left) > 0 && late < 2; c.passes++ {
-		if c.passes > 0 && time.Now().After(deadline) {
-			late++
-		}
+	left, waited, askAt := maps.Clone(c.unproven), time.Duration(0), askEvery
+	// A pass that begins after the senders have answered has all that they had closed. Its receipts count once another has followed it.
+	for lastPass := math.MaxInt; len(left) > 0 && c.passes <= lastPass; c.passes++ {
+		began := time.Now()
 		if err := c.readPass(ctx, c.take); err != nil {
 			return nil, err
-		}
-		if c.passes == 0 {
-			deadline = time.Now().Add(patience)
 		}
 		left = c.prove()
 		if err := pause.For(ctx, passPause); err != nil {
 			return nil, err
 		}
+		if waited += min(time.Since(began), longestPass); waited < askAt || len(left) == 0 || lastPass != math.MaxInt {
+			continue
+		}
+		if err := c.askSenders(ctx); err != nil {
+			return nil, err
+		}
+		if askAt = waited + askEvery; waited >= patience || !slices.ContainsFunc(slices.Collect(maps.Keys(left)), c.mayClose) {
+			lastPass = c.passes + 2
+		}
 	}
-	return newReport(c.shards, left), nil
+	return newReport(c.shards, left, c.mayClose), nil
+}
+
+// askSenders notes which shards have closed all the transfers that they had open when it was first called.
+func (c *liveCheck) askSenders(ctx context.Context) error {
+	page, err := c.askForSums(ctx, pastEveryName)
+	for _, m := range page.GetBooks() {
+		if c.marks[m.Shard] == 0 { // A node of protocol 14 gives no serials.
+			c.marks[m.Shard] = m.Serial
+		}
+		if mark := c.marks[m.Shard]; m.OpenTransfers == 0 || mark != 0 && m.OldestOpen > mark {
+			c.settled[m.Shard] = true
+		}
+	}
+	return err
+}
+
+// mayClose reports whether a route's gap may yet prove to be money that was on its way.
+func (c *liveCheck) mayClose(r route) bool {
+	return !c.settled[r.sender().String()] || c.shards[r.accounts].Reconciling || c.shards[r.markets].Reconciling
 }
 
 type liveCheck struct {
@@ -74,6 +105,10 @@ type liveCheck struct {
 	unproven gaps                 // As the sums have them.
 	lone     map[uint64]*loneHalf // Since the sums, by the transfer's hash.
 	rebuilt  []Request
+
+	// By shard: see askSenders.
+	marks   map[string]uint64
+	settled map[string]bool
 }
 
 type loneHalf struct {
@@ -165,7 +200,7 @@ func decodeBooks(m *pb.ShardBooks, ids map[string]topology.ShardID) *ledger.Book
 	b := &ledger.Books{
 		Accounts: int(m.Accounts), OpenTransfers: int(m.OpenTransfers), Deposited: m.Deposited, Withdrawn: m.Withdrawn,
 		Balances: m.Balances, Escrow: m.Escrow, Reconciling: m.Reconciling, OnHold: m.OnHold,
-		Flows: map[topology.ShardID]schema.Flows{}, Debts: map[string]int64{},
+		Flows: map[topology.ShardID]schema.Flows{},
 	}
 	flow := func(f *pb.Flow) schema.Flow {
 		return schema.Flow{Count: f.GetCount(), Sum: f.GetSum(), Hash: f.GetHash()}
@@ -177,9 +212,7 @@ func decodeBooks(m *pb.ShardBooks, ids map[string]topology.ShardID) *ledger.Book
 }
 
 func decodeDebt(b *ledger.Books, d *pb.Debt) {
-	if d.Amount != 0 {
-		b.SetDebt(d.Account, d.Amount, d.FromReversals)
-	}
+	b.Debts.Set(ledger.Debt{Account: d.Account, Amount: d.Amount, FromReversals: d.FromReversals})
 	if d.Refunded|d.Reversed != 0 {
 		b.Undone.Set(d.Account, ledger.Undone{Refunded: d.Refunded, Reversed: d.Reversed})
 	}

@@ -1,7 +1,9 @@
 package books
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -22,18 +24,44 @@ type busy struct {
 	logs         [2][]schema.Record // North's and South's.
 	read         [2]int             // How far the one reader has got.
 	open         []schema.Record    // The second halves that are yet to be written.
+	openedAt     map[string]uint64  // The place of each first half in its log.
+	stuck        []schema.Record    // Second halves that are held up until stuckUntil.
+	stuckUntil   time.Time
+	downFrom     time.Time // No shard can be read from then until stuckUntil is near.
 	keys         int
 	debtors      []string
 	reconciledAt time.Time
 	over         int64 // What North's balances have beyond the truth.
 }
 
-func (b *busy) write(rec schema.Record) {
+func slotOf(rec *schema.Record) int {
 	if rec.OnStatement() {
-		b.logs[0] = append(b.logs[0], rec)
-	} else {
-		b.logs[1] = append(b.logs[1], rec)
+		return 0
 	}
+	return 1
+}
+
+func (b *busy) write(rec schema.Record) { b.logs[slotOf(&rec)] = append(b.logs[slotOf(&rec)], rec) }
+
+// begin writes a transfer's first half, and returns its second.
+func (b *busy) begin(first, second schema.Kind, amount int64) schema.Record {
+	b.keys++
+	rec := record(first, fmt.Sprint(b.keys), amount)
+	b.write(rec)
+	b.openedAt[rec.RequestID] = uint64(len(b.logs[slotOf(&rec)]))
+	return record(second, rec.RequestID, amount)
+}
+
+// withOpen adds what a shard says of the transfers that it has sent.
+func (b *busy) withOpen(slot int, m *pb.ShardBooks) *pb.ShardBooks {
+	m.Serial = uint64(len(b.logs[slot]))
+	for _, second := range slices.Concat(b.open, b.stuck) {
+		if isStake := second.Kind() == schema.KindBet || second.Kind() == schema.KindRefund; isStake == (slot == 0) {
+			at := b.openedAt[second.RequestID]
+			m.OpenTransfers, m.OldestOpen = m.OpenTransfers+1, min(cmp.Or(m.OldestOpen, at), at)
+		}
+	}
+	return m
 }
 
 func (b *busy) run(steps int) {
@@ -47,10 +75,8 @@ func (b *busy) run(steps int) {
 			b.open = slices.Delete(b.open, i, i+1)
 			continue
 		}
-		b.keys++
 		kinds, amount := halves[b.luck.IntN(len(halves))], 1+b.luck.Int64N(100)
-		b.write(record(kinds[0], fmt.Sprint(b.keys), amount))
-		b.open = append(b.open, record(kinds[1], fmt.Sprint(b.keys), amount))
+		b.open = append(b.open, b.begin(kinds[0], kinds[1], amount))
 	}
 }
 
@@ -60,11 +86,17 @@ func record(kind schema.Kind, id string, amount int64) schema.Record {
 
 // ReadFeed gives the sums, or one pass. Either way the cluster runs on between the two shards.
 func (b *busy) ReadFeed(_ context.Context, feed client.Feed) iter.Seq2[*client.FeedPage, error] {
+	if !b.downFrom.IsZero() && time.Now().After(b.downFrom) {
+		time.Sleep(time.Until(b.stuckUntil) - 2*time.Second)
+	}
+	if time.Now().After(b.stuckUntil) {
+		b.open, b.stuck = append(b.open, b.stuck...), nil
+	}
 	page := &client.FeedPage{Cursor: "any"}
 	for _, slot := range b.luck.Perm(2) {
 		b.run(b.luck.IntN(30))
 		if feed.Books {
-			page.Books = append(page.Books, b.sums(slot, feed.DebtsAfter))
+			page.Books = append(page.Books, b.withOpen(slot, b.sums(slot, feed.DebtsAfter)))
 		} else {
 			show(page, b.logs[slot][b.read[slot]:])
 		}
@@ -127,7 +159,7 @@ func (b *busy) sums(slot int, debtsAfter string) *pb.ShardBooks {
 
 func check(t *testing.T, seed uint64, plant func(*busy)) (report *Report) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &busy{luck: rand.New(rand.NewPCG(seed, 0))}
+		b := &busy{luck: rand.New(rand.NewPCG(seed, 0)), openedAt: map[string]uint64{}}
 		plant(b)
 		b.run(100)
 		var err error
@@ -148,8 +180,8 @@ func TestSoundBooksBalanceThoughNoTwoShardsAreReadAtOnce(t *testing.T) {
 }
 
 func TestOnePennyIsFoundUnderLoad(t *testing.T) {
-	stakes := func(n, amount int64) Gap { return Gap{"stakes", "north/0", "south/0", n, amount} }
-	payouts := func(n, amount int64) Gap { return Gap{"payouts", "south/0", "north/0", n, amount} }
+	stakes := func(n, amount int64) Gap { return Gap{"stakes", "north/0", "south/0", n, amount, false} }
+	payouts := func(n, amount int64) Gap { return Gap{"payouts", "south/0", "north/0", n, amount, false} }
 	for name, c := range map[string]struct {
 		planted []schema.Record
 		want    Gap
@@ -167,10 +199,45 @@ func TestOnePennyIsFoundUnderLoad(t *testing.T) {
 					b.write(rec)
 				}
 			})
-			if r.Err() == nil || !slices.Equal(r.Gaps, []Gap{c.want}) {
+			if r.Verdict != NotBalanced || r.Err() == nil || !slices.Equal(r.Gaps, []Gap{c.want}) {
 				t.Errorf("%s, seed %d: %+v", name, seed, r)
 			}
 		}
+	}
+}
+
+func TestMoneyThatIsHeldUpIsNeverCalledLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		heldFor time.Duration
+		outage  bool
+		want    Verdict
+	}{
+		"briefly":             {patience / 2, false, Balanced},
+		"by a long outage":    {4 * patience, true, Balanced},
+		"by an endless queue": {time.Hour, false, CannotTell},
+	} {
+		for seed := range uint64(20) {
+			r := check(t, seed, func(b *busy) {
+				b.stuck = []schema.Record{b.begin(schema.KindDebit, schema.KindRefund, 400), b.begin(schema.KindPayout, schema.KindPayoutCredit, 7)}
+				if b.stuckUntil = time.Now().Add(c.heldFor); c.outage {
+					b.downFrom = time.Now().Add(time.Second)
+				}
+			})
+			if r.Verdict != c.want || errors.Is(r.Err(), ErrCannotTell) != (c.want == CannotTell) {
+				t.Fatalf("%s, seed %d: %+v", name, seed, r)
+			}
+		}
+	}
+}
+
+func TestALossIsFoundBesideAnotherShardsTransferThatIsHeldUp(t *testing.T) {
+	r := check(t, 1, func(b *busy) {
+		b.write(record(schema.KindPayout, "lost", 1))
+		b.stuck, b.stuckUntil = []schema.Record{b.begin(schema.KindDebit, schema.KindBet, 400)}, time.Now().Add(time.Hour)
+	})
+	want := []Gap{{"stakes", "north/0", "south/0", 1, 400, true}, {"payouts", "south/0", "north/0", 1, 1, false}}
+	if r.Verdict != NotBalanced || !slices.Equal(r.Gaps, want) {
+		t.Errorf("%+v", r)
 	}
 }
 

@@ -45,7 +45,7 @@ func CheckLogs(ctx context.Context, logs Logs) (*Report, error) {
 	if len(open) > 0 {
 		err = leaveOut(ctx, logs, open, left)
 	}
-	return newReport(shards, left), err
+	return newReport(shards, left, nil), err
 }
 
 // leaveOut takes out of the gaps those of some open transfers that have been sent once, and not received.
@@ -98,7 +98,7 @@ type balance struct {
 
 func newReplay() *replay {
 	return &replay{
-		Books:    ledger.Books{Flows: map[topology.ShardID]schema.Flows{}, Debts: map[string]int64{}},
+		Books:    ledger.Books{Flows: map[topology.ShardID]schema.Flows{}},
 		balances: map[xxh3.Uint128]balance{}, debtors: map[string]balance{}, escrows: map[string]int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
 	}
 }
@@ -161,7 +161,7 @@ func (r *replay) settle(serial uint64) {
 func (r *replay) finish() *ledger.Books {
 	r.Accounts, r.OpenTransfers = len(r.balances), len(r.serials)
 	for account, b := range r.debtors {
-		r.SetDebt(account, -b.amount, b.charged)
+		r.Debts.Set(ledger.Debt{Account: account, Amount: -b.amount, FromReversals: b.charged})
 	}
 	for market, escrow := range r.escrows {
 		if escrow < 0 {

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 
 // Report is what a check has found. Amounts are in minor units, and are strings in JSON, as the API's are.
 type Report struct {
+	Verdict Verdict `json:"verdict"`
+
 	Accounts      int    `json:"accounts"`
 	OpenTransfers int    `json:"open_transfers"`
 	Deposited     uint64 `json:"deposited,string"`
@@ -46,8 +49,21 @@ type Report struct {
 	left   gaps
 }
 
-// Overdraft is what a market has paid out of stakes that a salvage or a restore lost. Their accounts have that money
-// back. The books balance with it, and nothing can be paid into a closed market, so it fails no check.
+// Verdict is a check's answer.
+type Verdict string
+
+// The verdicts.
+const (
+	Balanced    Verdict = "balanced"
+	NotBalanced Verdict = "not_balanced" // Money was made or lost, or a loss has yet to be put right.
+	CannotTell  Verdict = "cannot_tell"
+)
+
+// ErrCannotTell is in every error that says nothing against the books.
+var ErrCannotTell = errors.New("cannot tell whether the books balance")
+
+// Overdraft is what a market has paid out beyond the stakes that a salvage or a restore has left it. The books
+// balance with it, and nothing can be paid into a closed market, so it fails no check.
 type Overdraft struct {
 	Market string `json:"market"`
 	Amount int64  `json:"amount,string"`
@@ -78,6 +94,8 @@ type Gap struct {
 	To        string `json:"to"`
 	Transfers int64  `json:"transfers"`
 	Amount    int64  `json:"amount,string"`
+	// MayClose means that its sender still has transfers open from that time, or that the two are reconciling. It then shows no loss.
+	MayClose bool `json:"may_close,omitempty"`
 }
 
 // Imbalance is how much more a shard holds than its own deposits, withdrawals and transfers explain.
@@ -87,7 +105,8 @@ type Imbalance struct {
 	Amount int64  `json:"amount,string"`
 }
 
-func newReport(shards map[topology.ShardID]*ledger.Books, left gaps) *Report {
+// newReport takes nil for mayClose if no gap can.
+func newReport(shards map[topology.ShardID]*ledger.Books, left gaps, mayClose func(route) bool) *Report {
 	r := &Report{Debts: []Debt{}, Undone: []Undone{}, Gaps: []Gap{}, Imbalances: []Imbalance{}, Overdrafts: []Overdraft{}, shards: shards, left: left}
 	for _, id := range slices.Sorted(maps.Keys(shards)) {
 		r.add(id, shards[id])
@@ -96,18 +115,21 @@ func newReport(shards map[topology.ShardID]*ledger.Books, left gaps) *Report {
 		r.InTransit += int64(f.Sum)
 	}
 	for route, f := range left {
-		gap := Gap{"stakes", route.accounts.String(), route.markets.String(), int64(f.Count), int64(f.Sum)}
+		gap := Gap{"stakes", route.accounts.String(), route.markets.String(), int64(f.Count), int64(f.Sum), mayClose != nil && mayClose(route)}
 		if route.back {
 			gap.Of, gap.From, gap.To = "payouts", gap.To, gap.From
 		}
 		r.Gaps = append(r.Gaps, gap)
-		r.InTransit -= gap.Amount
+		if !gap.MayClose {
+			r.InTransit -= gap.Amount
+		}
 	}
 	slices.SortFunc(r.Debts, func(a, b Debt) int { return cmp.Compare(a.Account, b.Account) })
 	slices.SortFunc(r.Undone, func(a, b Undone) int { return cmp.Compare(a.Account, b.Account) })
 	slices.SortFunc(r.Gaps, func(a, b Gap) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Of, b.Of))
 	})
+	r.Verdict, _ = r.judge()
 	return r
 }
 
@@ -125,8 +147,8 @@ func (r *Report) add(id topology.ShardID, b *ledger.Books) {
 	for _, market := range slices.Sorted(maps.Keys(b.Overdrawn)) {
 		r.Overdrafts = append(r.Overdrafts, Overdraft{market, b.Overdrawn[market]})
 	}
-	for account, amount := range b.Debts {
-		r.Debts = append(r.Debts, Debt{account, amount, b.Charged[account]})
+	for d := range b.Debts.After("") {
+		r.Debts = append(r.Debts, Debt(d))
 	}
 	for account, u := range b.Undone {
 		r.Undone = append(r.Undone, Undone{Account: account, Refunded: u.Refunded, Reversed: u.Reversed})
@@ -151,27 +173,52 @@ func (r *Report) EveryShardOnHold() bool {
 
 // Err returns nil if no money was made or lost.
 func (r *Report) Err() error {
-	var reasons []string
-	if n := len(r.Gaps) + len(r.Imbalances); n > 0 {
+	switch verdict, reasons := r.judge(); verdict {
+	case NotBalanced:
+		return errors.New(strings.Join(reasons, "; "))
+	case CannotTell:
+		return fmt.Errorf("%w: %s", ErrCannotTell, strings.Join(reasons, "; "))
+	}
+	return nil
+}
+
+func (r *Report) judge() (_ Verdict, reasons []string) {
+	open := count(r.Gaps, func(g Gap) bool { return g.MayClose })
+	if n := len(r.Gaps) - open + len(r.Imbalances); n > 0 {
 		reasons = append(reasons, "the books do not balance in "+words.Count(n, "place"))
 	}
-	if n := len(slices.DeleteFunc(slices.Clone(r.Debts), func(d Debt) bool { return d.FromReversals })); n > 0 {
-		reasons = append(reasons, "money that was lost had been spent by "+words.Count(n, "account")+": a deposit pays such a debt")
+	if r.Reconciling == 0 { // Until then, halves that would pay a debt are still to come.
+		if n := count(r.Debts, func(d Debt) bool { return !d.FromReversals }); n > 0 {
+			reasons = append(reasons, "money that was lost had been spent by "+words.Count(n, "account")+": a deposit pays such a debt")
+		}
+		if r.OnHold {
+			reasons = append(reasons, "deposits and withdrawals may be missing since a salvage or a restore, so funds are on hold: run homeward books resend")
+		}
 	}
-	if r.Reconciling > 0 {
-		reasons = append(reasons, "reconciling has not ended")
-	} else if r.OnHold {
-		reasons = append(reasons, "deposits and withdrawals may be missing since a salvage or a restore, so funds are on hold: run homeward books resend")
+	switch {
+	case len(reasons) > 0:
+		return NotBalanced, reasons
+	case r.Reconciling > 0:
+		return CannotTell, []string{"reconciling has not ended"}
+	case open > 0:
+		return CannotTell, []string{"some transfers are still on their way: mend what homeward status says that they wait for, and check again"}
 	}
-	if len(reasons) == 0 {
-		return nil
+	return Balanced, nil
+}
+
+func count[T any](all []T, counts func(T) bool) (n int) {
+	for _, one := range all {
+		if counts(one) {
+			n++
+		}
 	}
-	return errors.New(strings.Join(reasons, "; "))
+	return n
 }
 
 // Print writes the totals, and a line for each shortfall.
 func (r *Report) Print(w io.Writer) error {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	buffered := bufio.NewWriter(w) // There may be millions of debts.
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Deposited\t%d\nWithdrawn\t%d\n", r.Deposited, r.Withdrawn)
 	fmt.Fprintf(table, "Balances\t%d, in %s\n", r.Balances, words.Count(r.Accounts, "account"))
 	fmt.Fprintf(table, "Escrows\t%d\n", r.Escrow)
@@ -189,7 +236,7 @@ func (r *Report) Print(w io.Writer) error {
 		fmt.Fprintf(table, "A loss took the record that refused %v, so a retry may be accepted.\n", request)
 	}
 	for _, o := range r.Overdrafts {
-		fmt.Fprintf(table, "After a loss, the escrow of %s has a debt of %d: it had paid out stakes that were lost.\n", o.Market, o.Amount)
+		fmt.Fprintf(table, "After a loss, the escrow of %s has a debt of %d: its payouts exceed its stakes, so the loss took bets or a reversal.\n", o.Market, o.Amount)
 	}
 	for _, d := range r.Debts {
 		cause := ""
@@ -199,6 +246,10 @@ func (r *Report) Print(w io.Writer) error {
 		fmt.Fprintf(table, "%s has a debt of %d%s.\n", d.Account, d.Amount, cause)
 	}
 	for _, g := range r.Gaps {
+		if g.MayClose {
+			fmt.Fprintf(table, "The %s that %s sent to %s cannot be compared yet, since some are still on their way.\n", g.Of, g.From, g.To)
+			continue
+		}
 		fmt.Fprintf(table, "The %s that %s sent are not those that %s received: %s.\n", g.Of, g.From, g.To, g.outcome())
 	}
 	for _, request := range r.Unmatched {
@@ -210,10 +261,14 @@ func (r *Report) Print(w io.Writer) error {
 	if r.Reconciling > 0 {
 		fmt.Fprintf(table, "Reconciling after a salvage or a restore has yet to end in %s: check again when it has.\n", words.Count(r.Reconciling, "shard"))
 	}
-	if r.Err() == nil {
+	switch {
+	case r.Verdict != Balanced:
+	case len(r.Overdrafts) > 0:
+		fmt.Fprintln(table, "The books balance, but only with the debts of those escrows.")
+	default:
 		fmt.Fprintln(table, "The books balance: no money was made or lost.")
 	}
-	return table.Flush()
+	return cmp.Or(table.Flush(), buffered.Flush())
 }
 
 func (g Gap) outcome() string {

@@ -1,8 +1,10 @@
 package feed
 
 import (
+	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -12,17 +14,21 @@ import (
 )
 
 const (
-	// maxDebts is shared evenly by the shards. It keeps the debts in one message under 1 MiB.
+	// fullDebts is the size at which a page of one shard's debts ends.
+	fullDebts = 512 << 10
+	// maxDebts is the most that an owner of protocol 14 can be asked for. It goes by their number, and this one by fullDebts.
 	maxDebts = 1 << 13
-	// maxFlowsBytes is the most that a shard's books take for each other shard. So a cluster's books grow with the square of its shards.
-	maxFlowsBytes = 160
 	// fullBooks is the size at which books are sent without waiting for the rest. It keeps a message
 	// under the 4 MiB that gRPC clients accept by default, and a stream within the memory that it has paid for.
 	fullBooks = 2 << 20
 )
 
-// booksPerFetch returns how many shards' books are sure to fit one frame between nodes.
-func booksPerFetch(shards int) int { return max(peer.MaxPayload/2/(shards*maxFlowsBytes), 1) }
+// booksPerFetch returns how many shards' books to ask for next, if the last fetch asked for some and the largest had some bytes.
+// Those that do not fit a frame are worked out in vain, and asked for again: see fitFrame.
+func booksPerFetch(last, largest int) int {
+	const first = 24
+	return max(min(max(2*last, first), peer.MaxPayload/2/max(largest, 1)), 1)
+}
 
 // WantBooks asks an owner for its shard's funded money. The zero value does not.
 type WantBooks struct {
@@ -31,8 +37,8 @@ type WantBooks struct {
 }
 
 // BooksFrom asks for the books of each of a cluster's shards, with the debts of the accounts that follow a name.
-func BooksFrom(debtsAfter string, shardsPerHome int) WantBooks {
-	return WantBooks{MaxDebts: max(maxDebts/(2*shardsPerHome), 1), DebtsAfter: debtsAfter}
+func BooksFrom(debtsAfter string) WantBooks {
+	return WantBooks{MaxDebts: maxDebts, DebtsAfter: debtsAfter}
 }
 
 // encodeBooks returns a homeward.v1.ShardBooks, which is how the books travel between nodes too.
@@ -40,6 +46,7 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 	m := &pb.ShardBooks{
 		Shard: id.String(), Accounts: uint64(b.Accounts), OpenTransfers: uint64(b.OpenTransfers),
 		Deposited: b.Deposited, Withdrawn: b.Withdrawn, Balances: b.Balances, Escrow: b.Escrow, Reconciling: b.Reconciling, OnHold: b.OnHold,
+		Serial: b.Serial, OldestOpen: b.OldestOpen,
 	}
 	for _, with := range slices.Sorted(maps.Keys(b.Flows)) {
 		f := b.Flows[with]
@@ -47,31 +54,59 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 			Shard: with.String(), Stakes: encodeFlow(f.Stakes), Debits: encodeFlow(f.Debits), Draws: encodeFlow(f.Draws), Credits: encodeFlow(f.Credits),
 		})
 	}
-	debtors := slices.AppendSeq(slices.Collect(maps.Keys(b.Debts)), maps.Keys(b.Undone))
-	debtors = slices.AppendSeq(debtors, maps.Keys(b.Overdrawn))
-	slices.Sort(debtors)
-	debtors = slices.DeleteFunc(slices.Compact(debtors), func(account string) bool { return account <= want.DebtsAfter })
-	m.MoreDebts = len(debtors) > want.MaxDebts
-	for _, name := range debtors[:min(len(debtors), want.MaxDebts)] {
-		undone := b.Undone[name] // A market's name gets an empty Debt, since a reader pages on from the last of those.
-		m.Debts = append(m.Debts, &pb.Debt{Account: name, Amount: b.Debts[name], Refunded: undone.Refunded, Reversed: undone.Reversed, FromReversals: b.Charged[name]})
-		if debt := b.Overdrawn[name]; debt != 0 {
-			m.Overdrafts = append(m.Overdrafts, &pb.Overdraft{Market: name, Amount: debt})
+	size := 0
+	for debt := range debtsAfter(b, want.DebtsAfter) {
+		if m.MoreDebts = size >= fullDebts; m.MoreDebts {
+			break
+		}
+		undone := b.Undone[debt.Account]
+		d := &pb.Debt{Account: debt.Account, Amount: debt.Amount, Refunded: undone.Refunded, Reversed: undone.Reversed, FromReversals: debt.FromReversals}
+		m.Debts, size = append(m.Debts, d), size+d.SizeVT()
+		if amount := b.Overdrawn[d.Account]; amount != 0 {
+			o := &pb.Overdraft{Market: d.Account, Amount: amount}
+			m.Overdrafts, size = append(m.Overdrafts, o), size+o.SizeVT()
 		}
 	}
 	encoded, _ := m.MarshalVT() // It has nothing that could fail.
 	return encoded
 }
 
+// debtsAfter yields the debts that follow a name, in order. An overdrawn market, or an account that has only had
+// something undone, gets an empty one, since a reader pages on from the last of these.
+func debtsAfter(b *ledger.Books, name string) iter.Seq[ledger.Debt] {
+	others := slices.AppendSeq(slices.Collect(maps.Keys(b.Undone)), maps.Keys(b.Overdrawn))
+	others = slices.DeleteFunc(others, func(other string) bool { return other <= name })
+	slices.Sort(others)
+	others = slices.Compact(others)
+	return func(yield func(ledger.Debt) bool) {
+		for debt := range b.Debts.After(name) {
+			for ; len(others) > 0 && others[0] <= debt.Account; others = others[1:] {
+				if others[0] != debt.Account && !yield(ledger.Debt{Account: others[0]}) {
+					return
+				}
+			}
+			if !yield(debt) {
+				return
+			}
+		}
+		for _, other := range others {
+			if !yield(ledger.Debt{Account: other}) {
+				return
+			}
+		}
+	}
+}
+
 func encodeFlow(f schema.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
 
-// keepBooks holds a shard's books for TellBooks. If that makes a message's worth, it sends them with no
-// cursor: a reader who is cut off before it has every shard's books must begin again.
+// keepBooks holds a shard's books for TellBooks. If that makes a message's worth, or the reader would otherwise take the node for
+// dead, it sends them with no cursor: a reader who is cut off before it has every shard's books must begin again.
 func (s *Stream) keepBooks(p *progress, books []byte) error {
-	p.books = books
-	if s.booksBytes += len(books); s.booksBytes < fullBooks {
+	p.books, s.largestBooks = books, max(s.largestBooks, len(books))
+	if s.booksBytes += len(books); s.booksBytes == 0 || s.booksBytes < fullBooks && time.Now().Before(s.slowBeatDue()) {
 		return nil
 	}
+	s.sentAt = time.Now()
 	return s.Send(nil, "")
 }
 

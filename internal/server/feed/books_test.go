@@ -2,9 +2,12 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -14,23 +17,44 @@ import (
 	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
-func TestDebtsComeInPages(t *testing.T) {
-	books := &ledger.Books{Debts: map[string]int64{"north.c": 3, "north.a": 1, "north.b": 2}}
-	want := WantBooks{MaxDebts: 1}
-	for amount := int64(1); amount <= 3; amount++ {
-		var m pb.ShardBooks
-		err := m.UnmarshalVT(encodeBooks(topology.Shard(topology.North, 0), books, want))
-		if err != nil || len(m.Debts) != 1 || m.Debts[0].Amount != amount || m.MoreDebts != (amount < 3) {
-			t.Fatalf("after %q came %v and %v", want.DebtsAfter, &m, err)
+func TestDebtsComeInFullPagesWithAllElseThatALossHasLeft(t *testing.T) {
+	books, want := new(ledger.Books), []string{}
+	for i := range 100_000 {
+		name := fmt.Sprintf("north.%06d", i)
+		if want = append(want, name); i%1000 > 1 {
+			books.Debts.Set(ledger.Debt{Account: name, Amount: 1})
 		}
-		want.DebtsAfter = m.Debts[0].Account
+		switch i % 1000 {
+		case 0, 2:
+			books.Undone.Set(name, ledger.Undone{Refunded: 1})
+		case 1:
+			books.SetOverdrawn(name, 1)
+		}
+	}
+	books.SetOverdrawn("north.last", 1)
+	var got []string
+	pages, overdrafts := 0, 0
+	for after, more := "", true; more; pages++ {
+		var m pb.ShardBooks
+		encoded := encodeBooks(topology.Shard(topology.North, 0), books, BooksFrom(after))
+		if err := m.UnmarshalVT(encoded); err != nil || len(encoded) > 2*fullDebts {
+			t.Fatalf("after %q came %d bytes and %v", after, len(encoded), err)
+		}
+		for _, d := range m.Debts {
+			got = append(got, d.Account)
+		}
+		after, more, overdrafts = got[len(got)-1], m.MoreDebts, overdrafts+len(m.Overdrafts)
+	}
+	if !slices.Equal(got, append(want, "north.last")) || overdrafts != 101 || pages != 4 {
+		t.Errorf("%d pages have %d names and %d overdrafts", pages, len(got), overdrafts)
 	}
 }
 
 // fullestBooks is another node, which owns every shard of a cluster in which each has moved money with all.
 type fullestBooks struct {
 	ledger.Books
-	largestFrame int
+	largestFrame, fetches int
+	takes                 time.Duration
 }
 
 func (f *fullestBooks) Fetch(_ context.Context, wants []Want) (excerpts []Excerpt) {
@@ -41,6 +65,9 @@ func (f *fullestBooks) Fetch(_ context.Context, wants []Want) (excerpts []Excerp
 		}
 		excerpts = append(excerpts, x)
 	}
+	f.fetches++
+	time.Sleep(f.takes)
+	excerpts = fitFrame(excerpts)
 	f.largestFrame = max(f.largestFrame, len(appendExcerpts(nil, excerpts)))
 	return excerpts
 }
@@ -52,7 +79,7 @@ func TestTheBooksOfManyShardsFitTheirFramesAndMessages(t *testing.T) {
 	for _, id := range topology.Shards(perHome) {
 		source.Flows[id] = schema.Flows{Stakes: most, Debits: most, Draws: most, Credits: most}
 	}
-	s, told := &Stream{Source: source, Cursor: Cursor{Places: make([]Place, 2*perHome)}, FromNow: true, Books: BooksFrom("", perHome)}, 0
+	s, told := &Stream{Source: source, Cursor: Cursor{Places: make([]Place, 2*perHome)}, FromNow: true, Books: BooksFrom("")}, 0
 	s.Send = func(_ []Entry, cursor string) error {
 		books, err := s.TellBooks()
 		if size := (&pb.ReadFeedResponse{Books: books}).SizeVT(); size > 4<<20 {
@@ -68,8 +95,27 @@ func TestTheBooksOfManyShardsFitTheirFramesAndMessages(t *testing.T) {
 	}
 }
 
+func TestTheBooksOfTheMostShardsTakeFewFetchesAndNoLongSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shards = 2048
+		source, told, heardAt := &fullestBooks{takes: 900 * time.Millisecond}, 0, time.Now()
+		s := &Stream{Source: source, Cursor: Cursor{Places: make([]Place, shards)}, FromNow: true, Books: BooksFrom("")}
+		s.Send = func([]Entry, string) error {
+			if silence := time.Since(heardAt); silence > 2*time.Second {
+				t.Errorf("the reader heard nothing for %v", silence)
+			}
+			books, err := s.TellBooks()
+			told, heardAt = told+len(books), time.Now()
+			return err
+		}
+		if err := s.Run(t.Context()); err != nil || told != shards || source.fetches > 10 {
+			t.Errorf("got %v, and the books of %d shards in %d fetches", err, told, source.fetches)
+		}
+	})
+}
+
 func TestANodeThatAsksForTooManyBooksGetsSome(t *testing.T) {
-	excerpts := fitFrame(slices.Repeat([]Excerpt{{Books: make([]byte, 1024*maxFlowsBytes)}}, 512))
+	excerpts := fitFrame(slices.Repeat([]Excerpt{{Books: make([]byte, 160<<10)}}, 512))
 	if size := len(appendExcerpts(nil, excerpts)); size >= peer.MaxPayload {
 		t.Errorf("the answer takes %d bytes, which would stop the node", size)
 	}

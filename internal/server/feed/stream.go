@@ -60,6 +60,8 @@ type Stream struct {
 	page          []Entry
 	pageBytes     int
 	booksBytes    int // Of those that have yet to be told.
+	booksAsked    int // In the last fetch.
+	largestBooks  int // Since that began.
 	began, sentAt time.Time
 	toldEnd       bool
 }
@@ -194,8 +196,11 @@ func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, en
 	var missed []*progress
 	var wants []Want
 	now := time.Now()
+	if s.Books != (WantBooks{}) && (s.booksAsked == 0 || s.largestBooks > 0) {
+		s.booksAsked, s.largestBooks = booksPerFetch(s.booksAsked, s.largestBooks), 0
+	}
 	for _, p := range open {
-		if s.Books != (WantBooks{}) && len(wants) == booksPerFetch(len(s.Cursor.Places)) {
+		if s.Books != (WantBooks{}) && len(wants) == s.booksAsked {
 			p.answeredAt = now // It is waiting for its turn, and is not stuck.
 			continue
 		}

@@ -106,7 +106,7 @@ func (s feedService) booksOf(req *pb.ReadFeedRequest) (want feed.WantBooks, err 
 	case req.After != "": // The stream carries on for one that has told them.
 		return want, nil
 	}
-	return feed.BooksFrom(req.DebtsAfter, s.config.Shards), nil
+	return feed.BooksFrom(req.DebtsAfter), nil
 }
 
 func lingerOf(req *pb.ReadFeedRequest) (time.Duration, error) {
