@@ -24,8 +24,8 @@ var columns = []string{
 	"payout_request_id",
 }
 
-// firstColumns is how many columns the CSV of the earliest builds had, and the others how many the last without kind, begins_stop or payout_request_id had.
-const firstColumns, columnsBeforeKind, columnsBeforeStops, columnsBeforeReversals = 19, 22, 33, 35
+// firstColumns is how many columns the CSV of the earliest builds had, and the others how many the last without begins_stop or payout_request_id had.
+const firstColumns, columnsBeforeStops, columnsBeforeReversals = 19, 33, 35
 
 // appendRow appends a record's value for each column: a string, an int64, a bool, a
 // time.Time, a namedVersion, or nil where the column does not apply.

@@ -39,13 +39,13 @@ func appendEntryRow(row []any, e *pb.Entry) []any {
 
 // entryLines is lines for entries. width is that of the records beside them, and so says which build began the export.
 func (f Format) entryLines(entries []*pb.Entry, beginning bool, width int) ([]byte, error) {
-	kept := entryColumns
+	kept := len(entryColumns)
 	if width <= columnsBeforeStops {
-		kept = kept[:slices.Index(kept, "begins_stop")]
+		kept = slices.Index(entryColumns, "begins_stop")
 	} else if width <= columnsBeforeReversals {
-		kept = kept[:slices.Index(kept, "payout_request_id")]
+		kept = slices.Index(entryColumns, "payout_request_id")
 	}
-	return linesOf(f, entries, beginning, kept, appendEntryRow, width)
+	return linesOf(f, entries, beginning, entryColumns, kept, appendEntryRow, width)
 }
 
 func copyEntries(ctx context.Context, tx pgx.Tx, entries []*pb.Entry) error {

@@ -6,11 +6,16 @@
 package export
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
 // sinkTimeout ends an export whose database has gone silent.
@@ -119,10 +124,23 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 func (w *Written) add(ctx context.Context, sink Sink, page *client.FeedPage) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()
+	if err := cmp.Or(knowsAllOf(page.Records), knowsAllOf(page.Entries), knowsAllOf(page.Halts)); err != nil {
+		return err
+	}
 	if err := sink.Write(ctx, page); err != nil {
 		return err
 	}
 	w.Records += len(page.Records)
 	w.Entries += len(page.Entries)
+	return nil
+}
+
+// knowsAllOf refuses what a newer node has sent with a field that no format here could hold. The cursor would pass it for good.
+func knowsAllOf[M proto.Message](messages []M) error {
+	for _, m := range messages {
+		if field, found := codec.FindUnknown(m.ProtoReflect()); found {
+			return fmt.Errorf("this program knows no %v, and would leave it out: install the nodes' release here, and run the same export again", field)
+		}
+	}
 	return nil
 }

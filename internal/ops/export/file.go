@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -129,14 +130,12 @@ func (f *file) Cursor() string { return f.bookmark.Cursor }
 
 func (f *file) Write(_ context.Context, page *client.FeedPage) error {
 	at := f.bookmark
-	if err := f.canTellApart(page.Records); err != nil {
-		return err
+	records, badRecord := at.Format.lines(page.Records, at.Bytes == 0, at.Columns)
+	entries, badEntry := at.Format.entryLines(page.Entries, at.Entries.Bytes == 0 && len(page.Entries) > 0, at.Columns)
+	err := cmp.Or(badRecord, badEntry)
+	if errors.Is(err, errNoColumn) {
+		return fmt.Errorf("%s %w: keep the file, and carry on in a new one, with --format csv --out NEW.csv --after %s", f.path, err, at.Cursor)
 	}
-	records, err := at.Format.lines(page.Records, at.Bytes == 0, at.Columns)
-	if err != nil {
-		return err
-	}
-	entries, err := at.Format.entryLines(page.Entries, at.Entries.Bytes == 0 && len(page.Entries) > 0, at.Columns)
 	if err != nil {
 		return err
 	}
@@ -195,20 +194,6 @@ func (f *file) add(texts [][]byte, cursor string) error {
 	}
 	next.Cursor, next.HaltBytes = cursor, next.Halts.Bytes
 	return f.save(next)
-}
-
-// canTellApart refuses a record that would look like a bet, in a CSV file that was begun with no column for its kind.
-func (f *file) canTellApart(records []*client.Record) error {
-	if f.bookmark.Format != CSV || f.bookmark.Columns > columnsBeforeKind {
-		return nil
-	}
-	for _, r := range records {
-		if r.Kind > client.KindChange {
-			return fmt.Errorf("%s has no column for a record's kind, and a %s comes next: keep the file, and carry on in a new one, with --format csv --out NEW.csv --after %s",
-				f.path, word(r.Kind, "RECORD_KIND_"), f.bookmark.Cursor)
-		}
-	}
-	return nil
 }
 
 func (f *file) save(b bookmark) error {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 )
 
@@ -213,14 +214,17 @@ func TestAFileThatIsNotAsItWasLeftIsRefused(t *testing.T) {
 	}
 }
 
-func TestAFileThatAnOlderBuildBeganGainsNoColumns(t *testing.T) {
+func TestAFileThatAnOlderBuildBeganGainsNoColumnsAndDropsNoValue(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "records.csv")
 	must(t, os.WriteFile(path+".cursor", []byte(`{"format":"csv","bytes":0,"cursor":"3"}`), 0o600))
 	must(t, os.WriteFile(path, []byte("half a row,"), 0o600))
-	for n := 4; n <= 5; n++ {
+	for n, r := range []*client.Record{records[1], records[3], records[2]} {
 		sink, err := ToFile(path, CSV, "")
 		must(t, err)
-		exportUpTo(t, n, sink)
+		err = sink.Write(t.Context(), &client.FeedPage{Records: []*client.Record{r}, Cursor: fmt.Sprint(4 + n)})
+		if must(t, sink.Close()); (r.Ref == "") != (err == nil) || err != nil && !strings.Contains(err.Error(), "no column for ref") {
+			t.Errorf("%v got %v", r, err)
+		}
 	}
 	text, err := os.ReadFile(path)
 	if must(t, err); strings.Count(string(text), ",") != 3*18 {
@@ -228,12 +232,28 @@ func TestAFileThatAnOlderBuildBeganGainsNoColumns(t *testing.T) {
 	}
 }
 
+func TestAnOldFileStopsBeforeALimitADateOrAReversalThatItCannotHold(t *testing.T) {
+	for column, page := range map[string]*client.FeedPage{
+		"limit_kind":        {Entries: []*client.Entry{{Limit: &pb.LimitChange{Kind: client.LossLimit}}}},
+		"until":             {Entries: []*client.Entry{{Until: noon}}},
+		"payout_request_id": {Records: []*client.Record{{Kind: client.KindReversal, PayoutRequestId: "win"}}},
+	} {
+		f := fileWith(t, filepath.Join(t.TempDir(), "old.csv"), 2)
+		f.bookmark.Columns, page.Cursor = columnsBeforeReversals, "3"
+		if said := fmt.Sprint(f.Write(t.Context(), page)); !strings.Contains(said, "no column for "+column) || !strings.HasSuffix(said, "--after 2") || f.Cursor() != "2" {
+			t.Errorf("it got %s, and is at %s", said, f.Cursor())
+		}
+		must(t, f.Close())
+	}
+}
+
 func TestACSVFileWithNoColumnForKindsStopsAtACancelAndANewOneCarriesOn(t *testing.T) {
+	const columnsBeforeKind = 22
 	old, next := filepath.Join(t.TempDir(), "old.csv"), filepath.Join(t.TempDir(), "new.csv")
 	f := fileWith(t, old, 0)
 	defer f.Close()
 	f.bookmark.Columns = columnsBeforeKind
-	must(t, f.Write(t.Context(), &client.FeedPage{Records: records[:6], Cursor: "6"}))
+	must(t, f.Write(t.Context(), &client.FeedPage{Records: records[:2], Cursor: "6"}))
 	if err := f.Write(t.Context(), &client.FeedPage{Records: records[6:7], Cursor: "7"}); !strings.HasSuffix(fmt.Sprint(err), "--after 6") || f.Cursor() != "6" {
 		t.Fatalf("it got %v, and is at %s", err, f.Cursor())
 	}

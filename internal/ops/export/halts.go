@@ -27,5 +27,5 @@ func haltLines(halts []*client.HaltRecord) ([]byte, error) {
 	for _, h := range halts {
 		h.AfterRecords = 0 // It counts from the start of a message, which no export shows.
 	}
-	return linesOf(JSON, halts, false, nil, nil, 0)
+	return linesOf(JSON, halts, false, nil, 0, nil, 0)
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -36,13 +37,15 @@ func ParseFormat(name string) (Format, error) {
 // lines returns records as text. Those at the beginning of the feed follow a header.
 // CSV has the first width columns.
 func (f Format) lines(records []*client.Record, beginning bool, width int) ([]byte, error) {
-	return linesOf(f, records, beginning, columns[:width], appendRow, width)
+	return linesOf(f, records, beginning, columns, width, appendRow, width)
 }
 
-// linesOf is given the width of the export's records, which says which build began it.
-func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []string, appendRow func([]any, M) []any, width int) (text []byte, err error) {
+var errNoColumn = errors.New("was begun by an earlier build, and has no column")
+
+// linesOf writes the first kept of the columns, or fails if a message needs another. width is that of the export's records, which says which build began it.
+func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []string, kept int, appendRow func([]any, M) []any, width int) (text []byte, err error) {
 	if f == CSV && beginning {
-		text = append(text, strings.Join(columns, ",")+"\n"...)
+		text = append(text, strings.Join(columns[:kept], ",")+"\n"...)
 	}
 	// To write JSON takes several times as long as to receive it, so a long page is shared among the cores.
 	parts := make([][]byte, (len(messages)+linesPerTask-1)/linesPerTask)
@@ -51,7 +54,7 @@ func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []
 	for i := range parts {
 		tasks.Go(func() (err error) {
 			some := messages[i*linesPerTask : min((i+1)*linesPerTask, len(messages))]
-			parts[i], err = someLines(f, some, len(columns), appendRow, width)
+			parts[i], err = someLines(f, some, columns, kept, appendRow, width)
 			return err
 		})
 	}
@@ -63,13 +66,19 @@ func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []
 
 const linesPerTask, usualLineBytes = 256, 384
 
-func someLines[M proto.Message](f Format, messages []M, columns int, appendRow func([]any, M) []any, width int) (text []byte, err error) {
+func someLines[M proto.Message](f Format, messages []M, columns []string, kept int, appendRow func([]any, M) []any, width int) (text []byte, err error) {
 	text = make([]byte, 0, len(messages)*usualLineBytes)
 	var row []any
 	for _, r := range messages {
 		if f == CSV {
 			row = appendRow(row[:0], r)
-			text = appendCSV(text, row[:columns], width > columnsBeforeStops)
+			for i := kept; i < len(row); i++ {
+				// A file that has no column for the kind has only these two, and a change is the one with no account.
+				if row[i] != nil && (columns[i] != "kind" || row[i] != "bet" && row[i] != "change") {
+					return nil, fmt.Errorf("%w for %s, which is needed next", errNoColumn, columns[i])
+				}
+			}
+			text = appendCSV(text, row[:kept], width > columnsBeforeStops)
 		} else if text, err = codec.AppendJSON(text, r); err != nil {
 			return nil, err
 		}

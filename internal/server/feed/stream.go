@@ -95,8 +95,12 @@ func (s *Stream) Run(ctx context.Context) error {
 			s.shards, read = append(s.shards, progress{id: id, slot: slot, at: s.Cursor.Places[slot]}), append(read, id)
 		}
 	}
+	onlyThePresent := s.FromNow && !s.Follow
 	if err := s.prepare(ctx); err != nil {
 		return err
+	}
+	if onlyThePresent { // A fetch could bring newer records, and the reader would have no cursor from before those.
+		return s.flush()
 	}
 	if s.Follow && s.Tail != nil {
 		s.wake = make(chan struct{}, 1)

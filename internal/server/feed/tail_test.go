@@ -228,6 +228,37 @@ func TestFromNowLeavesOutJustWhatWasReleasedBefore(t *testing.T) {
 	})
 }
 
+// growingLogs gain an entry between any two fetches.
+type growingLogs struct{ last uint64 }
+
+func (g *growingLogs) Fetch(_ context.Context, wants []Want) (excerpts []Excerpt) {
+	g.last++
+	for _, w := range wants {
+		end := shardlog.Point{Index: g.last, Epoch: 1}
+		x := Excerpt{Horizon: end, Place: Place{Index: end.Index, Epoch: end.Epoch}}
+		if !w.End {
+			x.Entries = []shardlog.Entry{{Point: end, Data: logOf(1, 1)[0].Data}}
+		}
+		excerpts = append(excerpts, x)
+	}
+	return excerpts
+}
+
+// An export asks so for the cursor that comes before its first line.
+func TestAStreamFromNowThatDoesNotFollowGivesOnlyTheCursorOfThePresent(t *testing.T) {
+	var cursors []string
+	s := streamAfter("", new(growingLogs), func(page []Entry, cursor string) error {
+		if cursors = append(cursors, cursor); len(page) > 0 {
+			t.Errorf("it sent %d entries", len(page))
+		}
+		return nil
+	})
+	s.FromNow = true
+	if err := s.Run(t.Context()); err != nil || len(cursors) != 1 || s.Cursor.Places[0].Index != 1 {
+		t.Errorf("it ended at %v with %v, after %d pages", s.Cursor.Places, err, len(cursors))
+	}
+}
+
 // Its reader would save the cursor of the beginning.
 func TestAStreamFromNowSendsNothingUntilEveryOwnerHasAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -81,10 +81,19 @@ type readingAccount interface {
 	GetBefore() *timestamppb.Timestamp
 }
 
+// decodeBound rounds up. Entries have whole microseconds, so none lies between a bound and that.
+func decodeBound(field string, t *timestamppb.Timestamp) (schema.Micros, error) {
+	at, err := decodeTime(field, t)
+	if err == nil && t.GetNanos()%1000 != 0 {
+		at++
+	}
+	return at, err
+}
+
 func DecodeAccountRead(r *schema.Request, m readingAccount) error {
 	badPage := decodePage(r, schema.Key{Account: m.GetAccount(), Tagged: schema.KindCashier}, m)
-	since, badSince := decodeTime("since", m.GetSince())
-	before, badBefore := decodeTime("before", m.GetBefore())
+	since, badSince := decodeBound("since", m.GetSince())
+	before, badBefore := decodeBound("before", m.GetBefore())
 	r.NewestFirst, r.Since, r.Until = m.GetNewestFirst(), since, before
 	if before != 0 && since > before {
 		return errors.New("since is later than before, so no entry could match: swap them")

@@ -9,24 +9,60 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
-// A bad item fails alone, also if it is JSON that does not fit its type. Its place in the batch is taken by an item
+// A bad item fails alone, also if it has an unknown field, or is JSON that does not fit its type. Its place in the batch is taken by an item
 // that has only what names it, and so is invalid. What was wrong goes with that, as a field that the API does not have.
 const unreadableField = protowire.MaxValidNumber
+
+// naming holds the fields that the answer to such an item repeats, in both of JSON's spellings. A read has only its tag.
+var naming = []string{"tag", "market", "account", "requestId", "request_id", "kind", "entryKind", "entry_kind"}
+
+func namesOf(item proto.Message) []string {
+	if _, isWrite := item.(*pb.Item); isWrite {
+		return naming
+	}
+	return naming[:1]
+}
+
+func markUnreadable(item protoreflect.Message, err error) {
+	why := protowire.AppendTag(nil, unreadableField, protowire.BytesType)
+	item.SetUnknown(protowire.AppendString(why, Truncate(err.Error(), MaxDetailBytes)))
+}
+
+// spoilUnknownItems is for a stream's message that was read from binary. It reports false for any other.
+func spoilUnknownItems(batch protoreflect.Message) (ok bool) {
+	items := batch.Descriptor().Fields().ByName("items")
+	if items == nil {
+		return false
+	}
+	for i, list := 0, batch.Get(items).List(); i < list.Len(); i++ {
+		item := list.Get(i).Message()
+		if err := refuseUnknown(item); err != nil {
+			for field := range item.Range {
+				if !slices.Contains(namesOf(item.Interface()), field.JSONName()) {
+					item.Clear(field)
+				}
+			}
+			markUnreadable(item, err)
+		}
+	}
+	return true
+}
 
 // ReadItemByItem is for a stream's message that could not be read whole. It reports false for any other.
 func ReadItemByItem(b []byte, message any) (ok bool) {
 	switch batch := message.(type) {
 	case *pb.PlaceBetsRequest:
-		batch.Items, ok = readItems[pb.Item](b, &batch.WantsCredits, "tag", "market", "account", "requestId", "request_id", "kind", "entryKind", "entry_kind")
+		batch.Items, ok = readItems[pb.Item](b, &batch.WantsCredits)
 	case *pb.ReadMarketsRequest:
-		batch.Items, ok = readItems[pb.ReadItem](b, nil, "tag")
+		batch.Items, ok = readItems[pb.ReadItem](b, nil)
 	case *pb.ReadAccountsRequest:
-		batch.Items, ok = readItems[pb.ReadAccountItem](b, nil, "tag")
+		batch.Items, ok = readItems[pb.ReadAccountItem](b, nil)
 	}
 	return ok
 }
@@ -34,7 +70,7 @@ func ReadItemByItem(b []byte, message any) (ok bool) {
 func readItems[T any, Item interface {
 	*T
 	proto.Message
-}](b []byte, wantsCredits *bool, names ...string) (items []Item, ok bool) {
+}](b []byte, wantsCredits *bool) (items []Item, ok bool) {
 	in := json.NewDecoder(bytes.NewReader(b))
 	if !json.Valid(b) || !takeTokens(in, json.Delim('{')) || nextMember(in, wantsCredits) != "items" || !takeTokens(in, json.Delim('[')) {
 		return nil, false
@@ -46,9 +82,8 @@ func readItems[T any, Item interface {
 		}
 		item := Item(new(T))
 		if err := codec.ReadJSON(text, item); err != nil {
-			keepOnly(names, text, item)
-			why := protowire.AppendTag(nil, unreadableField, protowire.BytesType)
-			item.ProtoReflect().SetUnknown(protowire.AppendString(why, Truncate(err.Error(), MaxDetailBytes)))
+			keepOnly(namesOf(item), text, item)
+			markUnreadable(item.ProtoReflect(), err)
 		}
 		items = append(items, item)
 	}

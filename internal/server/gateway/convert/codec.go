@@ -33,19 +33,29 @@ func (c BinaryCodec) Unmarshal(b []byte, message any) error {
 }
 
 func (c BinaryCodec) unmarshalAny(b []byte, message any) error {
-	if err := checkShape(b, shapeOf(message.(proto.Message).ProtoReflect().Descriptor())); err != nil {
+	m := message.(proto.Message).ProtoReflect()
+	var hasUnknown bool
+	if err := checkShape(b, shapeOf(m.Descriptor()), &hasUnknown); err != nil {
 		return err
 	}
-	return c.Binary.Unmarshal(b, message)
+	// A stream's requests are its items, and whatever its message has beside those is a hint that may be ignored.
+	if err := c.Binary.Unmarshal(b, message); err != nil || !hasUnknown || spoilUnknownItems(m) {
+		return err
+	}
+	return refuseUnknown(m)
+}
+
+func refuseUnknown(m protoreflect.Message) error {
+	if field, found := codec.FindUnknown(m); found {
+		return fmt.Errorf("this node knows no %v: leave it out, or upgrade every node first", field)
+	}
+	return nil
 }
 
 // shape lists the fields of a message. To ask its descriptor costs nearly as much as decoding does.
 type shape struct {
-	name    protoreflect.Name
 	numbers []protowire.Number
 	shapes  []*shape // Nil for a field that is no message.
-	// batch is set for a stream's message. Its requests are its items, and whatever it has beside those is a hint that may be ignored.
-	batch bool
 }
 
 var shapes sync.Map // By descriptor.
@@ -64,7 +74,7 @@ func newShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.Full
 		return s
 	}
 	fields := schema.Fields()
-	s := &shape{name: schema.Name(), shapes: make([]*shape, fields.Len()), batch: fields.ByName("items") != nil}
+	s := &shape{shapes: make([]*shape, fields.Len())}
 	begun[schema.FullName()] = s
 	for i := range fields.Len() {
 		field := fields.Get(i)
@@ -75,10 +85,10 @@ func newShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.Full
 	return s
 }
 
-// checkShape refuses, before it is decoded, a message that has an unknown field, or would cost far more than its size.
+// checkShape refuses, before it is decoded, a message that would cost far more than its size, and notes any unknown field.
 // An empty item is two bytes on the wire and over a hundred in memory. A group is one byte,
 // and the protobuf library skips it by recursion, at a hundred bytes of stack.
-func checkShape(b []byte, schema *shape) error {
+func checkShape(b []byte, schema *shape, hasUnknown *bool) error {
 	for count := 0; len(b) > 0; count++ {
 		if count == MaxBatch+len(schema.numbers)-1 { // A full list, and each other field once.
 			return ErrBatchTooLong
@@ -95,11 +105,11 @@ func checkShape(b []byte, schema *shape) error {
 			return protowire.ParseError(n)
 		}
 		switch at := slices.Index(schema.numbers, number); {
-		case at < 0 && !schema.batch:
-			return fmt.Errorf("this node knows no field %d in a %s: leave it out, or upgrade every node first", number, schema.name)
-		case at >= 0 && schema.shapes[at] != nil && kind == protowire.BytesType:
+		case at < 0:
+			*hasUnknown = true
+		case schema.shapes[at] != nil && kind == protowire.BytesType:
 			inner, _ := protowire.ConsumeBytes(b)
-			if err := checkShape(inner, schema.shapes[at]); err != nil {
+			if err := checkShape(inner, schema.shapes[at], hasUnknown); err != nil {
 				return err
 			}
 		}
