@@ -13,6 +13,9 @@ Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an accou
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| A CSV export that an earlier build had begun [lacked limits' values, exclusions' ends and reversals' payouts](bugs/an-export-drops-what-it-has-no-column-for.md) | Its header has no `payout_request_id`. Export again into a new file |
+| A reader of `export --from-now --cursors` [skipped records, or got the whole history](bugs/the-first-cursors-from-now-point-at-the-beginning.md) | Only if it died within its first page. Look for gaps in each market's positions |
+| `books check` [called a standing reversal undone, or blamed lost stakes for a lost reversal](bugs/books-check-names-the-wrong-cause.md) | Run it again with `--keys`, and compare that with what you paid by hand |
 | [Resent money passed a limit or an exclusion, or overdrew an account](bugs/resent-money-needs-no-loss.md), with no loss | An export's entries with `resent` set lie outside any hold |
 | [An earlier loss's file ended a later hold](bugs/an-old-file-ends-a-new-hold.md) | Only after two losses. Compare the second one's withdrawals and exclusions with your own records |
 | `books resend` [had a paid withdrawal or payout rejected](bugs/resend-has-true-lines-rejected.md), or [refused a corrected payout](bugs/a-rebuilt-payout-blocks-the-one-that-it-corrected.md) | It failed until you took the line out. The ledger lacks that customer's debt |

@@ -55,6 +55,9 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+- [An export dropped what it had no column for, and exited 0](an-export-drops-what-it-has-no-column-for.md)
+- [The first cursors of `export --from-now` pointed at the ledger's beginning](the-first-cursors-from-now-point-at-the-beginning.md)
+- [`books check` named causes that it did not know](books-check-names-the-wrong-cause.md)
 - [A frozen owner counts a bet in the period that has ended](a-frozen-owner-counts-a-bet-in-yesterday.md)
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
@@ -471,6 +474,10 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [`books check` took money that was held up for money that was lost](books-check-takes-a-wait-for-a-loss.md)
+- [`books check` never ended with 512 shards, and was quadratic in debts](books-check-does-not-scale.md)
+- [In gRPC, one item with an unknown field ended its whole stream](an-unknown-field-ends-a-stream.md)
+- [A statement's bounds lost their nanoseconds](a-statements-bounds-lose-their-nanoseconds.md)
 - [An amendment changed the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [A salvage takes a read that failed for a sign of another history](a-failed-read-passes-for-another-history.md)
 - [A node that a repair emptied forgets the plan that it has saved since](a-stale-copy-undoes-a-saved-plan.md)
