@@ -3,6 +3,9 @@
 package diskview
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -47,7 +50,10 @@ func (v *View) Look(disk *memfs.FS) *segment.Contents {
 		v.contents.Saw = v.Saw
 	}
 	v.seen, v.spare = now, v.seen
-	for _, id := range v.contents.Shards() {
+	shards := v.contents.Shards()
+	// A disk may go back to before a replica, and then forward again to the very files that were last seen.
+	maps.DeleteFunc(v.volumes, func(id topology.ShardID, _ *volumes) bool { return !slices.Contains(shards, id) })
+	for _, id := range shards {
 		v.lookAtVolumes(disk, id, afresh)
 	}
 	return v.contents

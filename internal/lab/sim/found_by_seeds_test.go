@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
+	"github.com/kestrel-odds/homeward/internal/lab/diskview"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
@@ -252,4 +254,20 @@ func TestAGrantThatOnlyTheWitnessHasIsNoSecondLedger(t *testing.T) {
 		s.requireKept("south-1")
 		s.play("rest")
 	})
+}
+
+// A disk goes back to before its node had a replica, and then forward to the very volumes that were last seen.
+func TestTheRefereeReadsVolumesAgainOnceADiskHasThemBack(t *testing.T) {
+	s := &story{T: t}
+	s.play("cluster 1+1+1 skipping \n bets 100 at north-1 \n swap north-1 &")
+	n := s.nodes("north-2")[0]
+	s.wait(n.up)
+	early := n.disk.fs.Clone()
+	id, view := s.c.shards[0], diskview.New(dataDir, clusterName, n.id)
+	s.wait(func() bool { return view.Look(n.disk.fs).Replica(id).Packed > 0 })
+	want := view.Look(n.disk.fs).Replica(id)
+	view.Look(early)
+	if got := view.Look(n.disk.fs).Replica(id); !reflect.DeepEqual(got, want) {
+		t.Errorf("its first entry is now %+v, and was %+v", got.Entries[0], want.Entries[0])
+	}
 }
