@@ -240,6 +240,11 @@ func (f *followers) onAck(from topology.NodeID, m *message.Ack) {
 		p.noteLog(m.Base.Index > 0, m.Index)
 	}
 	if m.Rejected {
+		if p.throttle.on && m.Index == p.sent && p.match < p.sent {
+			// The append in flight was lost. Raft has been rewound, so it takes this refusal
+			// for an old one. It would send nothing until the next probe, which may be a second away.
+			f.probeNow(from)
+		}
 		p.sent = p.match
 	} else if p.match >= p.sent {
 		p.sent = p.match

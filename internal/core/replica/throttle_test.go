@@ -71,8 +71,8 @@ func TestAThrottledAppendIsSentAgainOnlyIfItWasLost(t *testing.T) {
 	r.runCongested(time.Second)
 	r.want("the largest probe", slices.Max(r.appendsToSouth()), 0)
 	r.hear(south, &message.Ack{Index: 3, Rejected: true, Hint: shardlog.Point{Index: 2, Epoch: 1}})
-	r.runCongested(time.Second)
-	r.want("once one is refused", slices.Max(r.appendsToSouth()), 1)
+	r.runCongested(RenewEvery)
+	r.want("as soon as one is refused", r.appendsToSouth(), []int{1})
 }
 
 func TestAnOwnerRefusesBetsWhileMostVotersAreFarBehind(t *testing.T) {
