@@ -152,3 +152,18 @@ func TestLearningOfAChangeOfMembersShutsOutEarlierOwners(t *testing.T) {
 	r.hearIn(3, south2, &message.Report{Settled: shardlog.Point{Index: 4, Epoch: 1}})
 	r.want("its epoch", r.raft.epoch, 3)
 }
+
+func TestAnOwnerThatLeavesInASwapNeedsNoRestBeforeItReturns(t *testing.T) {
+	r, north3 := newOwnerRig(t), topology.Node(topology.North, 3)
+	r.election.setbacks.Warn(r.now.Mono) // The first setback is excused.
+	r.Steer([]topology.NodeID{north2, north3, south, south2, witness})
+	r.tenure.followers.proposeMembers(quorum.Members{Voters: []topology.NodeID{north3, north2, south, south2, witness}, Outgoing: five})
+	for i := 0; r.tenure != nil && i < 10; i++ {
+		r.acks(north2, north3, south, south2, witness)
+		r.run(RenewEvery)
+	}
+	r.want("it leads, or votes", r.tenure != nil || r.group.members.IsVoter(north), false)
+
+	r.Steer(five)
+	r.want("it is resting", r.outlook.report().Resting, false)
+}

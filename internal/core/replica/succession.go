@@ -216,7 +216,9 @@ func (r *Replica) part(p *parting) {
 		r.group.noteHandover(p.heir, r.raft.epoch)
 	} else {
 		r.out.event(EventSteppedDown, "%s", p.why)
-		r.election.onParting(r.now.Mono, p)
+		if r.group.members.IsVoter(r.cfg.Self) { // To leave in a swap is no setback, and placement may soon want it back.
+			r.election.onParting(r.now.Mono, p)
+		}
 	}
 	r.listener.OnStepDown()
 	r.tenure = nil
