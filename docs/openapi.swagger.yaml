@@ -2406,6 +2406,12 @@ definitions:
       stopped:
         type: boolean
         description: One of those commands has stopped it. It neither votes nor answers.
+      givenUpBy:
+        type: array
+        items:
+          type: string
+        description: Peers that have shown it a later generation, which a salvage
+          began without it. It neither votes nor answers.
       registryLost:
         type: boolean
         description: Its homeward.registry was lost or damaged. Until it reaches the

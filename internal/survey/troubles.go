@@ -15,7 +15,10 @@ func (e examination) troubles() []Trouble {
 		return forked // The cures for its symptoms would go on without the node that may have the true ledger.
 	}
 	if unfinished := e.commandUnfinished(); unfinished != nil {
-		return unfinished // A stopped node's symptoms would only hide it.
+		return []Trouble{e.findingASecondSite(unfinished[0])} // A stopped node's symptoms would only hide it.
+	}
+	if givenUp := e.generationGivenUp(); givenUp != nil {
+		return givenUp // Such a node passes for silent, and no cure for that helps it.
 	}
 	outdated := e.nodesOutdated()
 	if outdated != nil && len(e.Waiting()) > 0 {

@@ -361,6 +361,8 @@ type GetStatusResponse struct {
 	NextGeneration *Generation `protobuf:"bytes,32,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
 	// One of those commands has stopped it. It neither votes nor answers.
 	Stopped bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Peers that have shown it a later generation, which a salvage began without it. It neither votes nor answers.
+	GivenUpBy []string `protobuf:"bytes,72,rep,name=given_up_by,json=givenUpBy,proto3" json:"given_up_by,omitempty"`
 	// Its homeward.registry was lost or damaged. Until it reaches the registry's owner, it takes no part in a recovery or a salvage.
 	RegistryLost bool `protobuf:"varint,67,opt,name=registry_lost,json=registryLost,proto3" json:"registry_lost,omitempty"`
 	// Absent if its site has no store.
@@ -578,6 +580,13 @@ func (x *GetStatusResponse) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetGivenUpBy() []string {
+	if x != nil {
+		return x.GivenUpBy
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetRegistryLost() bool {
@@ -2265,7 +2274,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xed\t\n" +
+	"routesOnly\"\x8d\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -2296,7 +2306,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x18\x1f \x01(\v2\x17.homeward.v1.GenerationR\n" +
 	"generation\x12@\n" +
 	"\x0fnext_generation\x18  \x01(\v2\x17.homeward.v1.GenerationR\x0enextGeneration\x12\x18\n" +
-	"\astopped\x18! \x01(\bR\astopped\x12#\n" +
+	"\astopped\x18! \x01(\bR\astopped\x12\x1e\n" +
+	"\vgiven_up_by\x18H \x03(\tR\tgivenUpBy\x12#\n" +
 	"\rregistry_lost\x18C \x01(\bR\fregistryLost\x12.\n" +
 	"\aarchive\x18( \x01(\v2\x14.homeward.v1.ArchiveR\aarchive\x128\n" +
 	"\n" +

@@ -96,6 +96,17 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GivenUpBy) > 0 {
+		for iNdEx := len(m.GivenUpBy) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GivenUpBy[iNdEx])
+			copy(dAtA[i:], m.GivenUpBy[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenUpBy[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.JudgesCertificatesAt != nil {
 		size, err := (*timestamppb.Timestamp)(m.JudgesCertificatesAt).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2026,6 +2037,12 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 		l = (*timestamppb.Timestamp)(m.JudgesCertificatesAt).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.GivenUpBy) > 0 {
+		for _, s := range m.GivenUpBy {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3621,6 +3638,38 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 			if err := (*timestamppb.Timestamp)(m.JudgesCertificatesAt).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenUpBy = append(m.GivenUpBy, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -77,6 +77,7 @@ func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
 		m.RegistryLost = status.RegistryLost
 		m.Origin = originOf(status.Plan, status.Origin)
 		m.Generation, m.NextGeneration, m.Stopped = encodeGeneration(status.Plan), encodeGeneration(status.Next), status.Stopped
+		m.GivenUpBy = each(status.GivenUpBy, topology.NodeID.String)
 		for _, foreign := range status.Foreign {
 			if i := slices.IndexFunc(status.Peers, func(p node.Peer) bool { return p.Node == foreign.Node }); i >= 0 {
 				m.Peers[i].OtherGeneration = foreign.Generation.String()
