@@ -44,7 +44,8 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [A halt](a-halt.md): one record in each shard's log stops every market. It replaced [a list and ordinary suspensions](suspending-everything.md).
 - [Each stop stands by itself](each-stop-by-itself.md): a reopen ends one suspension, exclusion or freeze, and no other.
 - [Telling a repeat in a file of payments](repeats-in-files.md): by its maker's total, its batch's name and what the ledger holds, and not by spellings.
-- [Files of payments take turns](turns-of-files.md): by records that move no money, so that a file and its copy cannot both pay.
+- [Files of payments take turns](turns-of-files.md): by records that move no money, so that a file and its correction are not mixed.
+- [Names in files](names-in-files.md): only those that spreadsheets leave alone, so that keys do the rest.
 - [The interfaces of cancels, releases and payouts](the-interfaces-of-settling.md): a stream for each role, and a void that needs no state.
 - [Reversing a payout](reversals.md): the market decides, the account cannot refuse, and what it has spent is a debt.
 - [The cost of a reversal](the-cost-of-a-reversal.md): prefetching, memory used again, and fewer hedges. The full drill has yet to pass.

@@ -13,6 +13,9 @@ Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an accou
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| A respelt copy of a file paid again, [after a salvage](bugs/a-salvage-lets-a-respelt-file-pay-twice.md) or [under a wrong total or batch](bugs/a-file-is-vouched-for-wrongly.md). A file [was mixed with its correction](bugs/a-file-and-its-correction-are-mixed.md) | Compare what each market or batch paid with the total that its maker intended |
+| [A line that said `declined` or `withdraw` was deposited](bugs/a-declined-line-is-deposited.md) | Look in the columns `kind` and `outcome` of the files that you have paid |
+| [A file](bugs/a-void-takes-back-a-running-files-payouts.md) or [a single payout](bugs/a-reversed-payout-is-called-accepted.md) was reported as paid although it had been reversed | Run the command again, and it says so |
 | A CSV export that an earlier build had begun [lacked limits' values, exclusions' ends and reversals' payouts](bugs/an-export-drops-what-it-has-no-column-for.md) | Its header has no `payout_request_id`. Export again into a new file |
 | A reader of `export --from-now --cursors` [skipped records, or got the whole history](bugs/the-first-cursors-from-now-point-at-the-beginning.md) | Only if it died within its first page. Look for gaps in each market's positions |
 | `books check` [called a standing reversal undone, or blamed lost stakes for a lost reversal](bugs/books-check-names-the-wrong-cause.md) | Run it again with `--keys`, and compare that with what you paid by hand |

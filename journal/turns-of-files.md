@@ -37,6 +37,12 @@ Seconds for 100,000 lines with numbers for ids, on one node a region with 35 ms 
 | Deposits | 2.69, 2.75, 2.93 | 3.09, 3.33, 2.96 |
 | Payouts | 3.24, 3.23, 3.56 | 3.42, 3.65, 3.51 |
 
+## Since `88e2db18`
+
+[Keys now keep a copy from paying twice](names-in-files.md), so we asked whether turns could go. They cannot: sending lines in one order only narrows the race between a file and [its correction](bugs/a-file-and-its-correction-are-mixed.md), since thousands are in flight.
+But a run now has one rota, its market's or its batch's, and is named by its amounts too. A rota's name includes the generation, so no turn outlives a loss that may have taken its end.
+`books resend` takes only its loss's turn, since a file that waits for the halt to end holds its market's. A single `market payout` takes none: it is one request, and scripts run many at once.
+
 ## When to decide again
 
 If killed runs often hold up unrelated deposits, or if files of deposits must be paid side by side. The ledger must then refuse a payment whose turn has passed.

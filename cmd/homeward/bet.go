@@ -91,7 +91,7 @@ With --kind, it does the same for a cancel, a release or a payout.`,
 			if err != nil {
 				return err
 			}
-			return f.printReceipt(w, receipt)
+			return f.printFound(ctx, c, w, receipt)
 		}),
 	}
 	kind = addKindFlag(cmd)
@@ -124,7 +124,7 @@ func newBetGet(f *requestFlags) *cobra.Command {
 			if f.json {
 				return printAsJSON(w, found)
 			}
-			if err = f.printReceipt(w, client.Receipt{Record: found.Record}); err == nil && *withRemaining {
+			if err = f.printFound(ctx, c, w, client.Receipt{Record: found.Record}); err == nil && *withRemaining {
 				_, err = fmt.Fprintf(w, "%d of it is left\n", found.Remaining)
 			}
 			return err

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -26,14 +25,23 @@ exit code is 0 only if the reversal was accepted. It needs the role settling.`,
 	}
 	requestID := cmd.Flags().String("request-id", "", "the reversal's `id` (default that of the payout)")
 	refuseEmpty(cmd, "request-id")
-	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+	queueing := addStoppedFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		reversal := client.Reversal{Market: args[0], Account: args[1], RequestID: cmp.Or(*requestID, args[2]), PayoutRequestID: args[2]}
-		receipt, err := c.ReversePayout(ctx, reversal)
-		if err != nil {
-			return explainDoubt(err)
-		}
-		return f.printAccepted(w, receipt, "nothing was taken back, and that is final for this request id")
-	})
+		return f.runLong(cmd, func(c *client.Client, p *progress) error {
+			var receipt client.Receipt
+			// The claim has no lines, so single reversals share one turn, and wait only for files.
+			err := payments.InTurn(cmd.Context(), c, payments.Claim{Market: reversal.Market}, *queueing, func() error { return nil }, func(turn *payments.Turn) (err error) {
+				receipt, err = c.ReversePayout(cmd.Context(), reversal)
+				turn.Note(err)
+				return explainDoubt(err)
+			})
+			if p.stop(); err != nil {
+				return err
+			}
+			return f.printAccepted(cmd.OutOrStdout(), receipt, "nothing was taken back, and that is final for this request id")
+		})
+	}
 	return cmd
 }
 
@@ -57,7 +65,8 @@ full. It is safe to stop, and to run again with the same flags. It needs the rol
 	cobra.CheckErr(cmd.MarkFlagRequired("wrong"))
 	// --void chooses between two ends, and neither is a default.
 	void := cmd.Flags().Bool("void", false, "give every bet back, in place of paying a file")
-	_, payFile := addFileFlags(cmd, "all the right payouts", func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error {
+	queueing := addStoppedFlag(cmd)
+	_, payFile := addFileFlags(cmd, "all the right payouts", queueing, func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error {
 		file, err := payments.ReadPayouts(source, args[0], options)
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %s: %w", path, err)
@@ -69,26 +78,28 @@ full. It is safe to stop, and to run again with the same flags. It needs the rol
 		})
 	})
 	cmd.MarkFlagsOneRequired("file", "void")
-	for _, flag := range []string{"file", "total", "others", "stopped"} {
+	for _, flag := range []string{"file", "total", "others"} {
 		cmd.MarkFlagsMutuallyExclusive(flag, "void")
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !*void {
 			return payFile(cmd, args)
 		}
-		return f.runLong(cmd, func(c *client.Client, p *progress) error { return f.reverseAndVoid(cmd, c, p, args[0], *wrong) })
+		return f.runLong(cmd, func(c *client.Client, p *progress) error {
+			return f.reverseAndVoid(cmd, c, p, args[0], *wrong, *queueing)
+		})
 	}
 	return cmd
 }
 
-func (f *requestFlags) reverseAndVoid(cmd *cobra.Command, c *client.Client, p *progress, market string, wrong int64) error {
+func (f *requestFlags) reverseAndVoid(cmd *cobra.Command, c *client.Client, p *progress, market string, wrong int64, q payments.Queueing) error {
 	var voided client.Voided
-	done, err := payments.ReverseAll(cmd.Context(), c, market, wrong, showPayouts(p))
-	if err == nil {
+	done, err := payments.Void(cmd.Context(), c, market, wrong, q, showPayouts(p), func() (err error) {
 		if voided, err = c.VoidMarket(cmd.Context(), market, showVoiding(p)); err != nil {
 			err = fmt.Errorf("the wrong payouts are reversed, but %w", explainVoid(market, err))
 		}
-	}
+		return err
+	})
 	p.stop()
 	asJSON := map[string]any{"reversed": done.Reversed, "reversedAmount": fmt.Sprint(done.ReversedAmount), "released": voided.Bets, "amount": fmt.Sprint(voided.Amount)}
 	return f.printResettled(cmd.OutOrStdout(), market, done, asJSON, describeVoid(market, voided), err)

@@ -24,6 +24,7 @@ it has a payout: see market resettle. It needs the role settling.
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
 is sent unless every line is valid, the amounts add up to --total, the market's payouts that
 the file does not list add up to --others, and the escrow covers all that is still to be paid.
+Write # before a name that a spreadsheet would respell, as in #007 or #2027-03-12.
 It is safe to stop, and to run again. --timeout then applies to each payout.`,
 		Example: `  homeward market payout north.final ana 2500 --request-id win-2
   homeward market payout north.final --file winners.csv --total 2631
@@ -39,10 +40,43 @@ It is safe to stop, and to run again. --timeout then applies to each payout.`,
 		if err != nil {
 			return explainDoubt(err)
 		}
+		if reversed, err := isReversed(ctx, c, receipt.Record); err != nil {
+			return err
+		} else if reversed {
+			return fmt.Errorf("this payout, at position %d, has been reversed, which is final: to pay it again, give it a new request id", receipt.Position)
+		}
 		return f.printAccepted(w, receipt, "nothing was paid, and that is final for this request id")
 	})
 	addPaymentsFile(cmd, "payouts", 1, f.payFile)
 	return cmd
+}
+
+// isReversed takes any record. That of a payout stays accepted for ever, even once the account no longer has the money.
+func isReversed(ctx context.Context, c *client.Client, r *client.Record) (bool, error) {
+	if r.Kind != client.KindPayout || r.Outcome != client.Accepted {
+		return false, nil
+	}
+	_, left, err := c.GetRemaining(ctx, client.Key{Market: r.Market, Account: r.Account, RequestID: r.RequestId, Kind: r.Kind})
+	if errors.Is(err, client.ErrInvalid) { // The key is valid, so the protocol in force has no reversals.
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("the payout was made, at position %d, but whether it has since been reversed is not known, and it is safe to run this again: %w", r.Position, err)
+	}
+	return left == 0, nil
+}
+
+// printFound is printReceipt for a record that may be old. JSON is the API's own, which has only the decision.
+func (f *requestFlags) printFound(ctx context.Context, c *client.Client, w io.Writer, r client.Receipt) error {
+	if f.json {
+		return f.printReceipt(w, r)
+	}
+	reversed, err := isReversed(ctx, c, r.Record)
+	if reversed {
+		_, err = fmt.Fprintf(w, "reversed: %s, which was made at position %d\n", describeRequest(r.Record), r.Position)
+	} else if err == nil {
+		err = f.printReceipt(w, r)
+	}
+	return err
 }
 
 func (f *requestFlags) payFile(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error {

@@ -58,7 +58,7 @@ func addPaymentIDFlag(cmd *cobra.Command, noun string) *string {
 // addPaymentsFile adds --file to a command that makes one payment, and has its RunE and its --request-id already.
 // The file stands for the account and the amount, which come after so many other arguments.
 func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll filePayer) {
-	path, payFile := addFileFlags(cmd, plural, payAll)
+	path, payFile := addFileFlags(cmd, plural, addStoppedFlag(cmd), payAll)
 	for _, flag := range []string{"file", "total", "others", "stopped"} {
 		cmd.MarkFlagsMutuallyExclusive(flag, "request-id")
 	}
@@ -80,11 +80,11 @@ func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll fileP
 type filePayer func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error
 
 // addFileFlags returns the value of --file, and a function that opens that and has it paid.
-func addFileFlags(cmd *cobra.Command, what string, payAll filePayer) (path *string, _ func(*cobra.Command, []string) error) {
+func addFileFlags(cmd *cobra.Command, what string, queueing *payments.Queueing, payAll filePayer) (path *string, _ func(*cobra.Command, []string) error) {
 	path = cmd.Flags().String("file", "", "a CSV `file` of "+what+", or - for standard input")
 	var total *int64
 	addAmountFlag(cmd, &total, "total", "what the file's maker says its amounts add up to, in minor `units`; --file needs it")
-	others, queueing := addOthersFlag(cmd), addStoppedFlag(cmd)
+	others := addOthersFlag(cmd)
 	return path, func(cmd *cobra.Command, args []string) error {
 		if total == nil {
 			return errors.New("nothing was sent: give --total, with the sum of the amounts as the file's maker has it. " +
@@ -117,7 +117,7 @@ const waitForTurn = 15 * time.Second
 // addStoppedFlag takes the ids of runs and is not a switch, so that no script can leave it on.
 func addStoppedFlag(cmd *cobra.Command) *payments.Queueing {
 	q := &payments.Queueing{Wait: waitForTurn}
-	cmd.Flags().StringSliceVar(&q.Stopped, "stopped", nil, "the `runs` of another file that have stopped for good, which a refusal names")
+	cmd.Flags().StringSliceVar(&q.Stopped, "stopped", nil, "the other `runs` that have stopped for good, which a refusal names")
 	return q
 }
 

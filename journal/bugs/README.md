@@ -44,7 +44,6 @@ These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-faul
 - [In two cases, a node cannot tell a second ledger from its own](a-second-ledger-can-pass-for-the-first.md)
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [Fast clocks on most voters make a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
-- [A file pays twice if its total or its batch's name is wrong](a-file-is-vouched-for-wrongly.md)
 - [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 
 ## Requirements
@@ -62,6 +61,12 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
+- [A file paid twice if its total or its batch's name was wrong](a-file-is-vouched-for-wrongly.md)
+- [After a salvage, a respelt copy of a file paid twice](a-salvage-lets-a-respelt-file-pay-twice.md)
+- [A line that said `declined` or `withdraw` was deposited](a-declined-line-is-deposited.md)
+- [A file and its correction were each paid in part](a-file-and-its-correction-are-mixed.md)
+- [`resettle --void` took back the payouts of a file that was running](a-void-takes-back-a-running-files-payouts.md)
+- [A payout that had been reversed was called accepted](a-reversed-payout-is-called-accepted.md)
 - [A file of deposits paid again after its saved copy](an-original-pays-after-its-copy.md)
 - [A file and its saved copy that ran at once both paid](two-files-at-once-pay-twice.md)
 - [A replaced machine that still ran voted in an election by everyone](a-replaced-machine-votes-again.md)
@@ -235,6 +240,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A file of deposits to new accounts needed a store](a-file-of-deposits-needs-a-store.md)
 - [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
 - [The line took waiting for work](the-line-takes-waiting-for-work.md)
 - [With a region dead, a bet that was shed waited out its relay](a-shed-bet-waits-out-its-relay.md)
@@ -404,6 +410,7 @@ These, and all below, are mended.
 - [After a stall, sweeps overtook the bettors' retries and aborted their bets](sweeps-overtake-retries.md)
 
 ## Security
+- [A rejected bet could block a market's files, or end their turn](a-bettor-blocks-a-markets-payout-file.md)
 - [Lists within a request's lists cost a node gigabytes](lists-within-lists-cost-gigabytes.md)
 - [`token revoke` succeeded although an empty node would obey the operator's token](a-lone-node-obeys-a-revoked-operator.md)
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)

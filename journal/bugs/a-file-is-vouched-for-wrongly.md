@@ -1,6 +1,6 @@
-# A file pays twice if its total or its batch's name is wrong
+# A file paid twice if its total or its batch's name was wrong
 
-**A limit.** Only a file's maker knows what it should have held. A copy that a spreadsheet has respelt can pay a line twice, with exit 0, in three cases:
+**Mended.** `88e2db18` called this a limit. A copy that a spreadsheet has respelt could pay a line twice, with exit 0, in three cases:
 
 - The file is joined to the copy, and `--total` or `--lines` is taken from the joined file.
 - The copy is given another `--batch` than its original, and its ids are not [like the original's](../repeats-in-files.md#the-rules).
@@ -14,7 +14,7 @@ In each case, an ordinary file has the same bytes and flags, and meets the same 
 Two batches may well pay one account the same amount. And a payment that no file made is one of thousands that no file lists.
 
 ## Fix
-None but the defaults. The total and the name are required, no message gives a file's own sum or count, and likely spellings are refused in any batch. We built none of these:
+The cause held only while any id was accepted. [Of two spellings, a file may now have at most one](../names-in-files.md), which also says what is left. We had earlier turned these down:
 
 | Option | Why not |
 | --- | --- |
@@ -23,7 +23,8 @@ None but the defaults. The total and the name are required, no message gives a f
 | Bind a batch to its first total | It misses a join before the first run. And whoever adds a line would take a new name, just when the file has been through a spreadsheet |
 
 ## Test
-`TestAJoinedFilePaysOnceUnderItsOwnSum` and `TestACopyPaysOnceUnderAnotherBatchsName`, which are expected to fail. `TestAFileIsPaidOnlyUnderItsMakersTotal` shows the join under a true total.
+`TestNoMixOfCopiesPaysALineTwiceOrSucceedsWithOneUnpaid` gives each joined copy its own sum. `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved` needs no ledger, and so holds in any batch.
+`TestAFileThatASpreadsheetHasSavedPaysNothingTwice` has the single payment.
 
 ## Cost
-The figures must come from the program that made the file. An id with two words, such as `card-ref-8841`, reads as no value, and so keeps its spelling.
+Ids such as `007` need a mark.

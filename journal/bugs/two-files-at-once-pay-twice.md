@@ -12,7 +12,7 @@ An independent test started `account deposit --file` twice at the same moment, w
 [Files take turns](../turns-of-files.md), and a run checks again if another had a turn during its check.
 
 ## Test
-`TestAFileAndItsSavedCopyThatRunAtOncePayOnce`, and the tests beside it: `TestOneOfSeveralSpellingsOfAFileIsPaid` races payouts, deposits and `books resend`.
+`TestOneOfSeveralSpellingsOfAFileIsPaid`, and the tests beside it.
 
 ## Cost
 Two records for each run, and a few round trips. A run that is killed as it pays holds up other files until it is run again.

@@ -81,11 +81,11 @@ func TestABetsLaterLifeByCommand(t *testing.T) {
 		return "market payout south.plate --file " + file + " --total " + total + cashier
 	}
 	c.operate("bet place south.plate 007 b1 --stake 100" + odds)
-	c.mustRefuse(payFile("101", "007;w1;60\r\nhouse;w1;41\r\n"), "nothing was sent", "line 3", "only 100")
+	c.mustRefuse(payFile("101", "#007;w1;60\r\nhouse;w1;41\r\n"), "nothing was sent", "line 3", "only 100")
 	c.mustRefuse(payFile("65", "house;w1;5\r\n7;w1;60\r\n"), "nothing was sent", "line 3", "but 007 has")
-	c.shows(payFile("60", "007;w1;60\r\n"), "paid 60")
-	c.mustRefuse(payFile("11", "house;w1;5\r\n007;w1;6\r\n"), "nothing was sent", "line 3", "has been paid 60")
-	c.shows(payFile("95", "007;w1;60\r\nhouse;w1;35\r\n"), "paid 35", "1 had been made before")
+	c.shows(payFile("60", "#007;w1;60\r\n"), "paid 60")
+	c.mustRefuse(payFile("11", "house;w1;5\r\n#007;w1;6\r\n"), "nothing was sent", "line 3", "has been paid 60")
+	c.shows(payFile("95", "#007;w1;60\r\nhouse;w1;35\r\n"), "paid 35", "1 had been made before")
 	c.mustRefuse("market void south.plate", "has been paid out")
 	c.shows("bet resolve south.plate bo w9 --kind payout"+cashier, "aborted")
 	c.mustRefuse("market payout south.plate bo 5 --request-id w9", "aborted")

@@ -67,7 +67,7 @@ func (c *Case) signalIdly() {
 }
 
 func (c *Case) respellAnID() {
-	c.write("typed.csv", "account,request_id,amount\nnorth.bond,007,500\n")
+	c.write("typed.csv", "account,request_id,amount\nnorth.bond,#007,500\n")
 	c.write("saved.csv", "account,request_id,amount\nnorth.bond,7,500\n")
 	c.do("account deposit --batch typed --file typed.csv --total 500")
 	out, ok := c.try("account deposit --batch saved --file saved.csv --total 500")

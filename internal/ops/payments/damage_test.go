@@ -11,24 +11,6 @@ import (
 	"testing"
 )
 
-// savedAs has names, and what one spreadsheet or another makes of each.
-var savedAs = map[string][]string{
-	"0042":                        {"42", "42.00"},
-	"007.10":                      {"7.1", "07.Okt"},
-	"4e2":                         {"400", "4.00E+02"},
-	"1799459356.123456":           {"1799459356.12346", "1799459356"},
-	"999999999999999999":          {"1000000000000000000", "999999999999999000"},
-	"000000000000000000000012345": {"12345"},
-	"3-12":                        {"12-Mar", "12-mrt", "2027-03-12", "46458", "03.12.2027"},
-	"sept2":                       {"02-Sep", "Sep-02"},
-	"10-2027":                     {"okt-27"},
-	"2027-01-09T10:30:00":         {"46396.4375", "46396", "09.01.2027"},
-	"2027-10-12":                  {"okt-27", "12-Oct", "12-okt"},
-	"9:5":                         {"09:05:00", "0.378472222222222"},
-	"12001":                       {"12.001"},
-	"true":                        {"TRUE", "1"},
-}
-
 // sheet is a file's cells, with the header first until it is sorted.
 type sheet struct {
 	*rand.Rand
@@ -47,7 +29,7 @@ func newSheet(seed uint64, funded bool) *sheet {
 	s.columns = []string{"account", "request_id", "amount", "note", "name"}[:3+s.IntN(3)]
 	s.Shuffle(len(s.columns), func(i, j int) { s.columns[i], s.columns[j] = s.columns[j], s.columns[i] })
 	s.rows = [][]string{s.columns}
-	values := slices.Sorted(maps.Keys(savedAs))
+	values := slices.Sorted(maps.Keys(spellings))
 	for n := range 2 + s.IntN(5) {
 		k := key{fmt.Sprint("north.c", n), oneOf(s.Rand, fmt.Sprint("win-", n), oneOf(s.Rand, values...))}
 		if plain := values[(int(seed/2)+n)%len(values)]; !funded && !strings.ContainsAny(plain, ".:") {
@@ -56,7 +38,7 @@ func newSheet(seed uint64, funded bool) *sheet {
 		s.want[k] = 1000 + s.Int64N(9000)
 		s.total += s.want[k]
 		cells := map[string]string{
-			"account": k.account, "request_id": k.requestID, "amount": strconv.FormatInt(s.want[k], 10),
+			"account": marked(k.account), "request_id": marked(k.requestID), "amount": strconv.FormatInt(s.want[k], 10),
 			"note": oneOf(s.Rand, "", "phoned in", "\"phoned in\non Friday\""), "name": "J Smith",
 		}
 		var row []string
@@ -163,54 +145,41 @@ func TestARespeltAmountIsNamed(t *testing.T) {
 	}
 }
 
-func TestEveryRespeltLineOfAPaidFileIsNamed(t *testing.T) {
-	for seed := range uint64(2000) {
-		deposits := seed%2 == 0
-		s := newSheet(seed, deposits)
-		for _, row := range s.rows {
-			for i, cell := range row {
-				if forms := savedAs[cell]; forms != nil && s.IntN(2) == 0 {
-					row[i] = oneOf(s.Rand, forms...)
-				}
-				if s.columns[i] == "amount" && cell != "amount" && seed%4 >= 2 {
-					row[i] = cell + "0" // It was opened to correct the amounts.
-				}
-			}
+func TestALineThatCallsItselfSomethingElseIsNotPaid(t *testing.T) {
+	for labels, refused := range map[string]bool{
+		"north.final,payout,accepted": false, ",Payout,OUTCOME_ACCEPTED": false, ",RECORD_KIND_PAYOUT,": false,
+		"north.semi,,": true, ",release,": true, ",debit,": true, ",payout,rejected": true, ",commission,": true, ",,void": true,
+	} {
+		if _, err := readEither("Market,Kind,Outcome,"+Header+"\n"+labels+",ana,w,5\n", false, Options{Total: 5}); (err != nil) != refused {
+			t.Errorf("%s: got %v", labels, err)
 		}
-		if seed%4 >= 2 {
-			s.total *= 10
+	}
+}
+
+func TestAProvidersLineThatIsNoAcceptedDepositIsNamed(t *testing.T) {
+	for _, labels := range []string{"deposit,declined", "deposit,failed", "withdraw,accepted", "chargeback,accepted", "deposit,", ",accepted"} {
+		_, err := readEither(Header+",kind,outcome\nnorth.ana,card-1,5,deposit,accepted\nnorth.bo,card-2,5,"+labels+"\n", true, Options{Total: 10})
+		if !strings.HasPrefix(fmt.Sprint(err), "line 3: its ") {
+			t.Errorf("%s: got %v", labels, err)
 		}
-		f, err := readEither(s.text(), deposits, Options{Total: s.total})
-		if err != nil && namesALine.MatchString(err.Error()) && !strings.Contains(err.Error(), "--total") {
-			continue
-		}
-		if deposits {
-			err = f.asDeposits(s.want)
-		} else {
-			err = f.asResent(s.want)
-		}
-		for _, r := range f.rows {
-			// A refusal pairs each payment with one line that is like it, and of two date-like accounts that may be either.
-			named := strings.Contains(fmt.Sprint(err), fmt.Sprintf("line %d:", r.line))
-			if deposits && named == r.paid || !r.paid && (err == nil || f.asPayouts(s.want) == nil) {
-				t.Fatalf("seed %d: after %v, line %d of %q gets %v", seed, s.want, r.line, s.text(), err)
-			}
-		}
-		for k, amount := range s.want {
-			if _, listed := f.byKey[k]; listed == strings.Contains(fmt.Sprint(err), fmt.Sprintf("repeat %v,", payment{k, amount})) {
-				t.Fatalf("seed %d: the payment %v and the file %q get %v", seed, k, s.text(), err)
+	}
+}
+
+func TestAnotherMarketIsRefusedWhateverItsColumnIsCalled(t *testing.T) {
+	for columns, cells := range map[string]string{"market_id": "", "Market ID": "", "marketId": "", "market,market_id": "north.final,"} {
+		for market, refused := range map[string]bool{"north.final": false, "south.other": true} {
+			if _, err := readEither(columns+","+Header+"\n"+cells+market+",ana,w,5\n", false, Options{Total: 5}); (err != nil) != refused {
+				t.Errorf("%s under %s: got %v", market, columns, err)
 			}
 		}
 	}
 }
 
-func TestALineThatCallsItselfSomethingElseIsNotPaid(t *testing.T) {
-	for labels, refused := range map[string]bool{
-		"north.final,payout,accepted": false, ",commission,won": false,
-		"north.semi,,": true, ",release,": true, ",debit,": true, ",payout,rejected": true,
-	} {
-		if _, err := readEither("Market,Kind,Outcome,"+Header+"\n"+labels+",ana,w,5\n", false, Options{Total: 5}); (err != nil) != refused {
-			t.Errorf("%s: got %v", labels, err)
+func TestALastNameWithNoLineEndIsRefused(t *testing.T) {
+	const start = "account,amount,request_id\nana,5,win-10\nbo,5,win-11\ncy,5,"
+	for last, refused := range map[string]bool{"win-1": true, "wi": true, "win-12": true, "win-1\n": false, `"win-1"`: false} {
+		if _, err := readEither(start+last, false, Options{Total: 15}); (err != nil) != refused {
+			t.Errorf("%q: got %v", last, err)
 		}
 	}
 }

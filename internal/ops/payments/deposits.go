@@ -12,7 +12,7 @@ import (
 // Deposits is a file of deposits to funded accounts.
 type Deposits struct {
 	file
-	batch    *Batch
+	batch    string
 	rejected map[key]pb.Reason // The lines that their accounts have turned away, in this run or an earlier one.
 }
 
@@ -55,45 +55,25 @@ func (f *Deposits) rejections() (all []Rejection) {
 }
 
 // ReadDeposits reads a file as a spreadsheet saves it. An error names its line.
-// batch is the name that its maker gave it, which every copy of it keeps: see [Batch].
+// batch is the name that its maker gave it. The files of one batch take turns.
 func ReadDeposits(from io.Reader, batch string, options Options) (*Deposits, error) {
-	f, err := readFile(from, "deposit", options, func(r row, _ []string) error {
+	f, err := readFile(from, "deposit", "", options, func(r row, _ []string) error {
 		request := schema.Request{Op: schema.Deposit, Amount: r.amount}
 		request.Key = schema.Key{Account: r.account, RequestID: r.requestID, Tagged: schema.Deposit.Tag()}
 		return request.Validate()
 	})
-	return &Deposits{f, NewBatch(batch, f.entryKeys), map[key]pb.Reason{}}, err
-}
-
-func (k key) ofEntry() client.Key {
-	return client.Key{Account: k.account, RequestID: k.requestID, Kind: client.KindEntry}
-}
-
-func (f *file) entryKeys(yield func(client.Key) bool) {
-	for _, r := range f.rows {
-		if !yield(r.ofEntry()) {
-			return
-		}
-	}
+	return &Deposits{f, batch, map[key]pb.Reason{}}, err
 }
 
 // Make sends every deposit, since one that an earlier run made is only answered again. It stops at the first
 // that is neither accepted nor a [Rejection], so look at those even if there is no error. It calls report very often, on the caller's goroutine.
 func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progress)) (d Deposited, err error) {
-	// Whatever other batches have paid, the check passes a line whose request id is plain text. So only the others wait for them.
-	inDoubt := func(yield func(client.Key) bool) {
-		for _, r := range f.savedRows() {
-			if !yield(r.ofEntry()) {
-				return
-			}
-		}
-	}
 	var accounts map[string]standing
 	check := func() (err error) {
 		accounts, err = f.check(ctx, c, report)
 		return err
 	}
-	err = f.batch.InTurn(ctx, c, inDoubt, f.Queueing, check, func(turn *Turn) (err error) {
+	err = InTurn(ctx, c, f.claim(Claim{Batch: f.batch}), f.Queueing, check, func(turn *Turn) (err error) {
 		d, err = f.send(ctx, c, turn, accounts, report)
 		return err
 	})

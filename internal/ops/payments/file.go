@@ -5,11 +5,11 @@
 package payments
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -25,7 +25,7 @@ const Header = "account,request_id,amount"
 type Options struct {
 	// Total is what the file's maker says that the amounts add up to. Nothing else shows that it has lost or gained lines or digits.
 	Total int64
-	// Others is the sum of the payments that the file does not explain, and that the user vouches for: see [Doubts].
+	// Others is the sum of the payments that the file does not explain, and that the user vouches for.
 	Others int64
 	Queueing
 }
@@ -33,12 +33,21 @@ type Options struct {
 // file is the valid lines of a file, no two of which have the same key.
 type file struct {
 	Options
-	noun  string // What each line is.
-	rows  []row
-	byKey map[key]int // Places in rows.
+	noun   string // What each line is.
+	market string // It is empty for deposits.
+	rows   []row
+	byKey  map[key]int // Places in rows.
 }
 
 type key struct{ account, requestID string }
+
+// in returns the key of a payout from a market, or that of a deposit if there is none.
+func (k key) in(market string) client.Key {
+	if market == "" {
+		return client.Key{Account: k.account, RequestID: k.requestID, Kind: client.KindEntry}
+	}
+	return client.Key{Market: market, Account: k.account, RequestID: k.requestID, Kind: client.KindPayout}
+}
 
 type row struct {
 	key
@@ -48,9 +57,11 @@ type row struct {
 }
 
 // readFile reads a file as a spreadsheet saves it. An error names its line.
-func readFile(from io.Reader, noun string, options Options, validate func(r row, markets []string) error) (file, error) {
-	f, total := file{Options: options, noun: noun, byKey: map[key]int{}}, int64(0)
+func readFile(from io.Reader, noun, market string, options Options, validate func(r row, markets []string) error) (file, error) {
+	f, total := file{Options: options, noun: noun, market: market, byKey: map[key]int{}}, int64(0)
 	var unended string // The column in which the file ends, if it has no last line end.
+	var names Names
+	labelled := map[string]bool{}
 	table := input.Table{
 		Columns:  strings.Split(Header, ","),
 		Optional: []string{"market", "market_id", "kind", "outcome"}, // These could say that a line must not be paid.
@@ -58,10 +69,16 @@ func readFile(from io.Reader, noun string, options Options, validate func(r row,
 		Unended:  func(column string) { unended = column },
 	}
 	err := table.EachRow(from, func(line int, fields []string) (err error) {
-		if err := checkLabels(noun, fields[5], fields[6]); err != nil {
+		if err := cmp.Or(checkLabel(labelled, "kind", fields[5], noun), checkLabel(labelled, "outcome", fields[6], "accepted")); err != nil {
 			return err
 		}
-		r := row{key: key{fields[0], fields[1]}, line: line}
+		r := row{line: line}
+		if r.account, err = names.Read(line, "account", fields[0]); err != nil {
+			return err
+		}
+		if r.requestID, err = names.Read(line, "request id", fields[1]); err != nil {
+			return err
+		}
 		if r.amount, err = ParseAmount(fields[2]); err != nil {
 			return err
 		}
@@ -79,7 +96,7 @@ func readFile(from io.Reader, noun string, options Options, validate func(r row,
 		f.byKey[r.key], f.rows = len(f.rows), append(f.rows, r)
 		return nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, names.Err()); err != nil {
 		return f, err
 	} else if len(f.rows) == 0 {
 		return f, fmt.Errorf("it has no %s below its header", noun)
@@ -96,32 +113,40 @@ func readFile(from io.Reader, noun string, options Options, validate func(r row,
 	return f, err
 }
 
-func (f *file) allRows() (rows []*row) {
-	for i := range f.rows {
-		rows = append(rows, &f.rows[i])
+func (f *file) payment(r row) Payment { return Payment{r.in(f.market), r.amount, r.line} }
+
+// claim names the file by all that it would pay.
+func (f *file) claim(c Claim) Claim {
+	for _, r := range f.rows {
+		c.Add(r.account, r.requestID, r.amount)
 	}
-	return rows
+	return c
 }
 
-// savedRows returns the lines that have a name which a spreadsheet may have written.
-func (f *file) savedRows() []*row {
-	return slices.DeleteFunc(f.allRows(), func(r *row) bool { return !MayBeSaved(r.account) && !MayBeSaved(r.requestID) })
+// linesInDoubt returns those that have a name which is not text, and whether any of them is new.
+func (f *file) linesInDoubt() (lines []Payment, anyNew bool) {
+	for _, r := range f.rows {
+		if p := f.payment(r); p.mayHaveTwin() {
+			lines, anyNew = append(lines, p), anyNew || !r.paid
+		}
+	}
+	return lines, anyNew
 }
 
-// checkLabels refuses a line that calls itself something else in the ledger's own words, as a debit or a
-// rejected payout in an export does. Any other words, such as "commission" or "won", are the user's own.
-func checkLabels(noun, kind, outcome string) error {
-	isOther := func(label, want, prefix string, names map[string]int32) bool {
-		label = strings.TrimPrefix(strings.ToUpper(label), prefix)
-		return names[prefix+label] != 0 && !strings.EqualFold(label, want)
+// checkLabel refuses any word in a column but one, which may be spelt as in the API. Nobody can list the words for "do not pay".
+// An empty cell passes only if all are empty, as they are if the file has no such column.
+func checkLabel(labelled map[string]bool, column, label, want string) error {
+	if _, seen := labelled[column]; !seen {
+		labelled[column] = label != ""
 	}
-	if isOther(kind, noun, "RECORD_KIND_", pb.RecordKind_value) || isOther(kind, noun, "ENTRY_KIND_", pb.EntryKind_value) {
-		return fmt.Errorf("its kind is %s, and it would be made as a %s: leave the line out", kind, noun)
+	switch strings.ToLower(label) {
+	case "", want, "outcome_" + want, "record_kind_" + want, "entry_kind_" + want:
+		if labelled[column] != (label != "") {
+			return fmt.Errorf("its %s is %q, unlike the first line's: leave out any line that must not be paid, and give the others the %[1]s %[3]s", column, label, want)
+		}
+		return nil
 	}
-	if isOther(outcome, "accepted", "OUTCOME_", pb.Outcome_value) {
-		return fmt.Errorf("its outcome is %s, and it would be paid all the same: leave the line out", outcome)
-	}
-	return nil
+	return fmt.Errorf("its %s is %.40q, and not %s: leave the line out. If every line is to be paid, give the column another name", column, label, want)
 }
 
 // ParseAmount reads a positive amount of minor units. It takes only digits: 12.00 and 1,250 may each be meant in two ways.
@@ -159,14 +184,14 @@ func (f *file) whyNotPaid(k key, d decision, err error) error {
 }
 
 // notePaid takes what the ledger holds under a line's key, and refuses anything but that line's payment.
-func (f *file) notePaid(p payment, d decision) error {
-	if err := f.whyNotPaid(p.key, d, nil); err != nil {
+func (f *file) notePaid(k key, amount int64, d decision) error {
+	if err := f.whyNotPaid(k, d, nil); err != nil {
 		return err
 	}
-	r := &f.rows[f.byKey[p.key]]
-	if p.amount != r.amount {
+	r := &f.rows[f.byKey[k]]
+	if amount != r.amount {
 		return fmt.Errorf("line %d: its key already exists, since %s has been paid %d under the request id %s, and not %d: pay any difference under a new one",
-			r.line, r.account, p.amount, r.requestID, r.amount)
+			r.line, r.account, amount, r.requestID, r.amount)
 	}
 	r.paid = true
 	return nil

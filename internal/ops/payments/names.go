@@ -1,118 +1,160 @@
 package payments
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
-// A spreadsheet leaves text alone. But it takes a name such as 007, 4e2 or 3-12 for a value, and saves that in a form of
-// its own, which depends on its maker, its language and the cell's format. Those forms cannot be listed.
-// So we ask only whether a name is a value, and never which date or time it shows. Only numbers are compared.
+// A spreadsheet takes a name such as 007 or 3-12 for a value, and saves it as 7 or 12-Mar, which is another key. So a file may have
+// only text and whole numbers, which a spreadsheet leaves alone. Any other name needs the mark, and is then text too. A file and
+// its saved copy therefore have the same keys, or one of them is refused (journal/names-in-files.md).
+
+// verbatim is the mark: #007 stands for 007. No valid name has that character.
+const verbatim = "#"
+
+const (
+	// months are as spreadsheets abbreviate them in the Latin alphabet. They take any longer beginning of a full name too.
+	months = ` jan feb mar apr may jun jul aug sep oct nov dec mrt mei okt mrz mai dez maj des ene abr ago dic fev set out gen mag giu lug ott
+		sty lut kwi cze lip sie wrz paz lis gru led bre dub kve cvn cvc srp pro oca nis haz tem eyl eki kas ara ian iun iul noi agu ags mac ogos dis `
+	fullMonths = `january february march april august september october november december june july januari februari maart juni juli augustus
+		augusti oktober dezember desember marts mars janvier fevrier avril juin juillet aout septembre octobre novembre decembre enero febrero marzo abril
+		mayo junio julio agosto septiembre octubre noviembre diciembre gennaio febbraio aprile maggio giugno luglio settembre ottobre dicembre janeiro
+		fevereiro marco maio junho julho setembro outubro novembro dezembro tammi helmi maalis huhti touko elokuu syys loka marras joulu`
+	truths = `true|false|waar|onwaar|wahr|falsch|vrai|faux|verdadero|verdadeiro|vero|falso|sant|sann|usann|sand|falskt?|tosi|prawda|(ne)?pravda|igaz|hamis`
+
+	clock = `\d+(:\d+){1,2}(\.\d*)?(z|[ap]m?)?`
+)
 
 var (
-	thousands  = regexp.MustCompile(`^0*([1-9]\d{0,2})(\d{3})$`)
-	numberForm = regexp.MustCompile(`^(-?)(\d*)\.?(\d*)(?:[eE](-?\d{1,3}))?$`)
-	letters    = regexp.MustCompile(`[a-z]+`)
-	numerals   = regexp.MustCompile(`\d+`)
-	timeMarks  = []string{"t", "z", "am", "pm"}
-	// These are dates with a month in any language, such as 12-mrt and okt-27.
-	dayAndMonth  = regexp.MustCompile(`^\d\d?[-.][a-z]{3,5}\.?(?:[-.]\d+)?$`)
-	monthAndYear = regexp.MustCompile(`^[A-Za-z]{3,5}\.?-\d\d$`)
-	// wordAndYear is what a spreadsheet may read as a month in its own language.
-	wordAndYear = regexp.MustCompile(`^(?:[a-z]{3,}[-.]{0,2}(?:20)?\d\d|20\d\d[-.]?[a-z]{3,})$`)
-	// groupedByPoint is a fraction in English, and a whole number where points group thousands.
-	groupedByPoint = regexp.MustCompile(`^-?\d+\.\d{3}$`)
-	// capitalWord is how a spreadsheet writes a truth value in its own language, such as WAAR or FALSCH.
-	capitalWord = regexp.MustCompile(`^[A-Z]{3,12}$`)
-	// spreadsheetsOwn is the forms that a spreadsheet writes by default, and that a program hardly chooses as a name.
-	spreadsheetsOwn = regexp.MustCompile(`^(?:TRUE|FALSE|\d\d?-` + shortMonth + `(?:-\d\d)?|` + shortMonth + `-\d\d)$`)
+	valueForm = regexp.MustCompile(`^(` + strings.Join([]string{
+		`[\d.]+(e-?\d\d?)?`, // 007, 7.10, 4e2 and 12.03.2027
+		`(\d{1,4}(-\d\d?){1,2}|(\d\d?-){1,2}\d{4})(t` + clock + `)?`,
+		clock,
+		`([-:.]+[a-z]{0,3}\d+)+`, // -5, and -A1, which is a formula
+		truths,
+	}, "|") + `)$`)
+	datedWord = regexp.MustCompile(`^(\d{1,4}[-.]?)?([a-z]{3,10})\.?(-?\d{1,4}([-.]\d{1,4})?)?$`)
+	isMonth   = map[string]bool{}
 )
 
-const shortMonth = `(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
-
-// isValue reports whether a name could be read as a number, a date, a time or a truth value.
-func isValue(name string) bool {
-	name = strings.ToLower(name)
-	if isTruth(name) || isNumber(name) || dayAndMonth.MatchString(name) {
-		return true
-	}
-	isText := func(word string) bool {
-		marksTime := slices.Contains(timeMarks, word) && !strings.HasPrefix(name, word)
-		return !marksTime && !isMonth(word)
-	}
-	return numerals.MatchString(name) && !slices.ContainsFunc(letters.FindAllString(name, -1), isText)
-}
-
-func isTruth(name string) bool {
-	return strings.EqualFold(name, "true") || strings.EqualFold(name, "false")
-}
-
-// isMonth reports whether a word begins the English name of a month.
-func isMonth(word string) bool {
-	for month := time.January; month <= time.December; month++ {
-		if len(word) >= 3 && strings.HasPrefix(strings.ToLower(month.String()), word) {
-			return true
+func init() {
+	for _, month := range strings.Fields(months + fullMonths) {
+		for end := 3; end <= len(month); end++ {
+			isMonth[month[:end]] = true
 		}
 	}
-	return false
 }
 
-// MayBeSaved reports whether a name could be what a spreadsheet has made of another.
-func MayBeSaved(name string) bool {
-	return isValue(name) || monthAndYear.MatchString(name) || capitalWord.MatchString(name)
-}
+func isDigits(name string) bool { return name != "" && strings.Trim(name, "0123456789") == "" }
 
-// number is the value 0.digits × 10^point. Its digits neither begin nor end with 0, so equal values are equal numbers.
-type number struct {
-	sign, digits string
-	point        int
-}
-
-func newNumber(sign, digits string, point int) number {
-	significant := strings.TrimLeft(digits, "0")
-	if significant == "" {
-		return number{}
+// isValue reports whether a spreadsheet could read a name as a number, a date, a time or a truth value.
+func isValue(name string) bool {
+	if name = strings.ToLower(name); isDigits(name) || valueForm.MatchString(name) {
+		return true
 	}
-	return number{sign, strings.TrimRight(significant, "0"), point - len(digits) + len(significant)}
+	parts := datedWord.FindStringSubmatch(name)
+	return parts != nil && parts[1]+parts[3] != "" && isMonth[parts[2]]
 }
 
-func parseNumber(name string) (_ number, ok bool) {
-	parts := numberForm.FindStringSubmatch(name)
-	if parts == nil || parts[2]+parts[3] == "" {
-		return number{}, false
+func isWholeNumber(name string) bool { return isDigits(name) && (name[0] != '0' || name == "0") }
+
+const (
+	exactDigits = 11 // A longer number is saved as 1.23457E+11, which is no valid name, but may be given its digits back.
+	shortDigits = 6  // It then has so many,
+	shownDigits = 15 // and no format shows more than these. The rest are zeros.
+)
+
+// Names reads the names in one file. The zero value is ready for use.
+//
+// One true long number in ten ends in a zero, as a rounded one does. But a spreadsheet rounds a whole column, so that is judged as one.
+type Names struct {
+	rounded map[longColumn]int // The first line of each column that looks rounded, or 0 once a number there does not.
+}
+
+type longColumn struct {
+	name string
+	kept int // So many of its digits would have been left.
+}
+
+// Read returns the name that a cell stands for.
+func (n *Names) Read(line int, column, cell string) (string, error) {
+	if name, marked := strings.CutPrefix(cell, verbatim); marked {
+		return name, nil
+	} else if !isWholeNumber(cell) && isValue(cell) {
+		return "", fmt.Errorf("its %s %s reads as a number, a date or a truth value, and a spreadsheet saves those under other spellings, which would be paid again: %s", column, cell, cure(column))
+	} else if !isDigits(cell) || len(cell) <= exactDigits {
+		return cell, nil
 	}
-	exponent, _ := strconv.Atoi(parts[4]) // None is 0.
-	return newNumber(parts[1], parts[2]+parts[3], len(parts[2])+exponent), true
+	c := longColumn{column, shortDigits}
+	if len(cell) > shownDigits {
+		c.kept = shownDigits
+	}
+	if n.rounded == nil {
+		n.rounded = map[longColumn]int{}
+	}
+	if len(strings.TrimRight(cell, "0")) > c.kept {
+		n.rounded[c] = 0
+	} else if _, seen := n.rounded[c]; !seen {
+		n.rounded[c] = line
+	}
+	return cell, nil
 }
 
-func isNumber(name string) bool {
-	_, ok := parseNumber(name)
-	return ok
+// Err is for the end of the file.
+func (n *Names) Err() error {
+	for _, c := range slices.SortedFunc(maps.Keys(n.rounded), func(a, b longColumn) int { return n.rounded[a] - n.rounded[b] }) {
+		if line := n.rounded[c]; line != 0 {
+			return fmt.Errorf("line %d: its %s has only zeros after %d digits, like every one that long, so a spreadsheet may have rounded them: %s", line, c.name, c.kept, cure(c.name))
+		}
+	}
+	return nil
+}
+
+func cure(column string) string {
+	return "take the file as its maker wrote it, never a saved copy, and put " + verbatim + " before each " + column + ". That keeps the spelling, and is no part of the name"
 }
 
 const (
-	exactDigits = 11 // A whole number of up to so many digits is never rounded.
-	shownDigits = 15 // A spreadsheet saves so many digits of a long number, and writes zeros for the rest.
-	floatDigits = 17 // No more than these survive in its floating point.
+	// anyDay stands for the number that a date becomes if its cell is given another format, as 3-12 becomes 46458 or 20270312.
+	anyDay = "?"
+	// akin stands for every date, or with a whole number for the fractions near it. Somebody may have put the mark on a saved copy.
+	akin = "~"
 )
 
-// roundings returns the number, and all that it could become by losing its last digits.
-func (n number) roundings() []number {
-	fewest := max(n.point, 1)
-	if n.point > exactDigits {
-		fewest = 3 // As in 1.23E+17.
+// asItIs returns a name, and what else would stand for it in the result of savedAs.
+func asItIs(name string) []string {
+	if isWholeNumber(name) && len(name) >= len("46458") && len(name) <= len("20270312") {
+		return []string{name, anyDay}
+	} else if !isWholeNumber(name) && isValue(name) {
+		return savedAs(name)[:2]
 	}
-	all := []number{n}
-	for keep := fewest; keep < len(n.digits) && keep <= floatDigits; keep++ {
-		kept, _ := strconv.ParseUint(n.digits[:keep], 10, 64)
-		all = append(all, newNumber(n.sign, n.digits[:keep], n.point))
-		if n.digits[keep] >= '5' {
-			all = append(all, newNumber(n.sign, fmt.Sprintf("%0*d", keep+1, kept+1), n.point+1))
+	return []string{name}
+}
+
+// savedAs returns a name, and then what a spreadsheet may make of it.
+func savedAs(name string) []string {
+	forms, whole := []string{name}, cmp.Or(strings.TrimLeft(name, "0"), "0")
+	if !isValue(name) {
+		return forms
+	} else if value, err := strconv.ParseFloat(name, 64); err != nil {
+		return append(forms, akin, anyDay, "0", "1") // A truth value or a time of day is one of the last two.
+	} else if !isDigits(name) {
+		whole = strconv.FormatFloat(value, 'f', 0, 64)
+	}
+	forms = append(forms, akin+whole, whole, strings.ReplaceAll(name, ".", "")) // In places, points group thousands.
+	for _, keep := range []int{3, shortDigits, shownDigits} {
+		if len(whole) > max(keep, exactDigits) {
+			head, _ := strconv.ParseUint(whole[:keep], 10, 64)
+			zeros := strings.Repeat("0", len(whole)-keep)
+			if forms = append(forms, whole[:keep]+zeros); whole[keep] >= '5' {
+				forms = append(forms, fmt.Sprint(head+1)+zeros)
+			}
 		}
 	}
-	return all
+	return forms
 }

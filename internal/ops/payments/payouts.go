@@ -13,8 +13,8 @@ import (
 // Payouts is a file of payouts from one market's escrow.
 type Payouts struct {
 	file
-	market string
-	wrong  *wrongPayouts // Nil unless it is to resettle the market.
+	wrong *wrongPayouts // Nil unless it is to resettle the market.
+	void  func() error  // Nil unless it is then to void it.
 }
 
 // ReadPayouts reads a file as a spreadsheet saves it. An error names its line.
@@ -22,7 +22,7 @@ func ReadPayouts(from io.Reader, market string, options Options) (*Payouts, erro
 	if err := (&schema.Request{Op: schema.Read, Key: schema.Key{Market: market}}).Validate(); err != nil {
 		return nil, err
 	}
-	f, err := readFile(from, "payout", options, func(r row, markets []string) error {
+	f, err := readFile(from, "payout", market, options, func(r row, markets []string) error {
 		for _, named := range markets {
 			if named != "" && !strings.EqualFold(named, market) {
 				return fmt.Errorf("its market is %.70q, and it would be paid from %s: give each market a file of its own, with its id in that column", named, market)
@@ -32,7 +32,7 @@ func ReadPayouts(from io.Reader, market string, options Options) (*Payouts, erro
 		request.Key = schema.Key{Market: market, Account: r.account, RequestID: r.requestID, Tagged: schema.KindPayout}
 		return request.Validate()
 	})
-	return &Payouts{file: f, market: market}, err
+	return &Payouts{file: f}, err
 }
 
 // Tally counts a file's payouts.
@@ -52,19 +52,11 @@ type Progress struct {
 // It calls report very often, on the caller's goroutine.
 func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progress)) (t Tally, err error) {
 	check := func() error { return f.check(ctx, c, report) }
-	err = InTurn(ctx, c, f.keys, f.Queueing, check, func(turn *Turn) (err error) {
+	err = InTurn(ctx, c, f.claim(Claim{Market: f.market}), f.Queueing, check, func(turn *Turn) (err error) {
 		t, err = f.send(ctx, c, turn, report)
 		return err
 	})
 	return t, err
-}
-
-func (f *Payouts) keys(yield func(client.Key) bool) {
-	for _, r := range f.rows {
-		if !yield(client.Key{Market: f.market, Account: r.account, RequestID: r.requestID, Kind: client.KindPayout}) {
-			return
-		}
-	}
 }
 
 func (f *Payouts) send(ctx context.Context, c *client.Client, turn *Turn, report func(Progress)) (t Tally, err error) {

@@ -2,10 +2,8 @@ package payments
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -16,24 +14,23 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 	head, err := c.ReadMarket(ctx, client.Read{Market: f.market})
 	if err != nil {
 		return err
+	} else if f.void != nil && head.Status != client.Closed { // The void could be refused half-way.
+		return fmt.Errorf("%s is not closed: have a trader run homeward market close %[1]s", f.market)
 	}
-	bettors, strangers := map[string]bool{}, f.fundedAccounts()
-	var doubts Doubts
+	bettors := map[string]bool{}
+	var unlisted doubts
 	for r, err := range recordsOf(ctx, c, f.market, head.Position, report) {
 		switch {
 		case err != nil:
 			return err
 		case r.Kind == client.KindPayout:
-			if err := f.noteRecord(&doubts, r); err != nil {
+			if err := f.noteRecord(&unlisted, r); err != nil {
 				return err
 			}
 		case r.Outcome != client.Accepted:
 		case r.Kind == client.KindBet:
-			if MayBeSaved(r.Account) {
-				bettors[r.Account] = true
-			}
-			delete(strangers, r.Account) // It has paid for a bet, so it exists.
-		case r.WholeMarket:
+			bettors[r.Account] = true
+		case r.WholeMarket && f.void == nil:
 			return fmt.Errorf("%s has been voided, and so pays nothing out", f.market)
 		}
 	}
@@ -43,13 +40,13 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 		}
 		head.Escrow, head.FundedEscrow = head.Escrow+w.plain+w.funded, head.FundedEscrow+w.funded
 	}
-	if err := f.checkDoubts(&doubts, bettors); err != nil {
+	if err := f.checkDoubts(&unlisted, bettors); err != nil {
 		return err
 	}
 	if err := f.checkEscrow(head); err != nil {
 		return err
 	}
-	return checkAccounts(ctx, c, strangers)
+	return f.checkAccounts(ctx, c, bettors)
 }
 
 // record is one of a market's.
@@ -80,42 +77,32 @@ func recordsOf(ctx context.Context, c *client.Client, market string, position ui
 }
 
 // noteRecord takes one of the market's payouts.
-func (f *Payouts) noteRecord(doubts *Doubts, r record) error {
-	p := payment{key{r.Account, r.RequestId}, r.Amount}
-	switch at, listed := f.byKey[p.key]; {
+func (f *Payouts) noteRecord(unlisted *doubts, r record) error {
+	k := key{r.Account, r.RequestId}
+	switch at, listed := f.byKey[k]; {
 	case listed && r.reversed: // Its record would pass for the line's payment, and the account does not have the money.
-		return fmt.Errorf("line %d: the payout of %v has been reversed, which is final: to pay it again, give it a new request id", f.rows[at].line, p)
-	case !listed && f.wrong != nil && r.Outcome == client.Accepted:
+		return fmt.Errorf("line %d: the payout of %v has been reversed, which is final: to pay it again, give it a new request id", f.rows[at].line, paymentOf(r.Record))
+	case listed:
+		return f.notePaid(k, r.Amount, r)
+	case r.Outcome != client.Accepted:
+	case f.wrong != nil:
 		f.wrong.add(r)
 	case !r.reversed:
-		return f.notePayout(doubts, p, r)
+		unlisted.add(r.Amount, "%s has paid %v, which the file does not list", f.market, paymentOf(r.Record))
 	}
 	return nil
 }
-
-// notePayout takes one that has not been reversed. Any new line could be an unlisted one under other names, so no spelling matters.
-func (f *Payouts) notePayout(doubts *Doubts, p payment, d decision) error {
-	if _, listed := f.byKey[p.key]; listed {
-		return f.notePaid(p, d)
-	} else if d.GetOutcome() == client.Accepted {
-		doubts.add(anyNewLine, p.amount, "%s has paid %v, which the file does not list", f.market, p)
-	}
-	return nil
-}
-
-// anyNewLine is the subject of a doubt that is about no line in particular.
-var anyNewLine = &row{line: math.MaxInt32}
 
 // checkDoubts must wait until every payout has been noted.
-func (f *Payouts) checkDoubts(doubts *Doubts, bettors map[string]bool) error {
+func (f *Payouts) checkDoubts(d *doubts, bettors map[string]bool) error {
 	first := slices.IndexFunc(f.rows, func(r row) bool { return !r.paid })
 	if first < 0 {
 		return nil
 	}
-	saved := f.savedRows()
-	doubts.noteStrangers(saved, bettors)
-	doubts.noteRounded(saved)
-	if err := doubts.Err(f.Others); err != nil {
+	lines, _ := f.linesInDoubt()
+	d.noteTwins(lines)
+	d.noteStrangers(lines, bettors)
+	if err := d.err(f.Others); err != nil {
 		return fmt.Errorf("line %d is the first that has not been paid, but %w", f.rows[first].line, err)
 	}
 	return nil
@@ -153,34 +140,13 @@ func (f *Payouts) checkEscrow(head *client.Reading) error {
 	return nil
 }
 
-// fundedAccounts returns a line for each funded account in the file.
-func (f *Payouts) fundedAccounts() map[string]int {
-	lines := map[string]int{}
-	for _, r := range f.rows {
-		if client.Funded(r.account) {
-			lines[r.account] = r.line
-		}
-	}
-	return lines
-}
-
 // checkAccounts finds a funded account that was never opened, whose payout would be rejected part of the way through.
-func checkAccounts(ctx context.Context, c *client.Client, lines map[string]int) error {
-	reads := func(yield func(client.Request) bool) {
-		for account := range lines {
-			if !yield(client.AccountRead{Account: account}) {
-				return
-			}
+func (f *Payouts) checkAccounts(ctx context.Context, c *client.Client, bettors map[string]bool) error {
+	accounts, err := f.readAccounts(ctx, c, func(account string) bool { return client.Funded(account) && !bettors[account] })
+	for _, r := range f.rows {
+		if a, read := accounts[r.account]; err == nil && read && !a.opened {
+			return fmt.Errorf("line %d: there is no account %s, and a payout opens none: check its name, or open it with a deposit", r.line, r.account)
 		}
 	}
-	return c.SendAll(ctx, reads, func(request client.Request, result client.Result) error {
-		if result.Account.GetOpened() {
-			return nil
-		}
-		if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {
-			return result.Err
-		}
-		account := request.(client.AccountRead).Account
-		return fmt.Errorf("line %d: there is no account %s, and a payout opens none: check its name, or open it with a deposit", lines[account], account)
-	})
+	return err
 }

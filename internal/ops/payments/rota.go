@@ -1,8 +1,10 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,7 +20,6 @@ import (
 // which moves no money, and whose request id is a mark. The ledger puts them in one order, so all who replay them agree.
 type rota struct {
 	name   string
-	asked  bool   // This run has sent a request for the turn, which may have arrived.
 	length uint64 // At the last read.
 	holder
 }
@@ -31,16 +32,33 @@ type holder struct {
 	freeAt uint64 // The last position at which it was nobody's turn.
 }
 
-// rotaFor gives each market and each batch a rota. All accounts, whose keys have no market, share one: a rota for each would treble a file's writes.
-func rotaFor(market string) string {
-	if market == "" {
-		return schema.DepositsRota
-	} else if strings.HasPrefix(market, batchPrefix) {
-		return market + "-turn"
+// Claim says what a run does, and on which market, or else in which batch.
+type Claim struct {
+	Market, Batch string
+	digest        [10]byte
+}
+
+// Add takes one line of the file, or anything else that tells the run from another. The order does not count.
+func (c *Claim) Add(fields ...any) {
+	sum := sha256.Sum256(fmt.Appendln(nil, fields...))
+	subtle.XORBytes(c.digest[:], c.digest[:], sum[:])
+}
+
+// rota returns the name of the claim's rota. Each loss begins new ones, since it may have kept only half of a turn.
+func (c *Claim) rota(ctx context.Context, from *client.Client) (string, error) {
+	status, err := from.Status(ctx)
+	if err != nil || status.Generation == nil {
+		return "", cmp.Or(err, fmt.Errorf("%s has no ledger yet: see homeward status", status.GetNode()))
 	}
-	home, _, _ := strings.Cut(market, ".")
-	sum := sha256.Sum256([]byte(market))
-	return fmt.Sprintf("%s.files-of-%x", home, sum[:12])
+	name := cmp.Or(c.Market, strings.ToLower(strings.Join(strings.Fields(c.Batch), " "))) // People type a batch's name.
+	if len(status.Generation.Earlier) > 0 {
+		name += " " + status.Generation.Id
+	}
+	sum := sha256.Sum256([]byte(name))
+	if home, _, ok := strings.Cut(c.Market, "."); ok {
+		return fmt.Sprintf("%s.files-of-%x", home, sum[:12]), nil
+	}
+	return fmt.Sprintf("%s-%x-turn", schema.DepositsRota, sum[:12]), nil
 }
 
 type step string
@@ -51,6 +69,8 @@ const (
 	finished step = "done" // Every key of the file is decided, so no run of it can pay anything more.
 )
 
+const markAccount = "homeward"
+
 type mark struct {
 	step      step
 	file, run string
@@ -59,9 +79,10 @@ type mark struct {
 	at        time.Time
 }
 
+// markOf passes over any record that another role could have written, such as a rejected bet.
 func markOf(r *client.Record) (_ mark, ok bool) {
 	parts := strings.Split(r.RequestId, ":")
-	if len(parts) != 4 {
+	if len(parts) != 4 || r.Kind != client.KindPayout || r.Outcome != client.Aborted || r.Account != markAccount {
 		return mark{}, false
 	}
 	freeAt, err := strconv.ParseUint(parts[3], 10, 64)
@@ -90,23 +111,14 @@ func (h *holder) apply(m mark) {
 
 func (r *rota) write(ctx context.Context, c *client.Client, s step, file, run string) error {
 	id := fmt.Sprintf("%s:%s:%s:%d", s, file, run, r.freeAt)
-	if _, err := c.ResolveBet(ctx, noteKey(r.name, id)); err != nil {
-		return fmt.Errorf("the file's turn could not be recorded: %w", withoutAdvice(err))
+	_, err := c.ResolveBet(ctx, key{markAccount, id}.in(r.name))
+	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+		err = doubt.Cause // Its advice is for the sender of a payment.
+	}
+	if err != nil {
+		return fmt.Errorf("the turn could not be recorded: %w", err)
 	}
 	return nil
-}
-
-// noteKey returns a key whose resolve keeps some text in the ledger, and moves no money.
-func noteKey(market, text string) client.Key {
-	return client.Key{Market: market, Account: "homeward", RequestID: text, Kind: client.KindPayout}
-}
-
-// withoutAdvice takes the error of such a resolve. The advice of a doubt is for the sender of a payment.
-func withoutAdvice(err error) error {
-	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
-		return doubt.Cause
-	}
-	return err
 }
 
 func (r *rota) read(ctx context.Context, c *client.Client) error {
@@ -127,7 +139,7 @@ func (r *rota) read(ctx context.Context, c *client.Client) error {
 		}
 		if m, ok := markOf(record); ok {
 			marks = append(marks, m)
-			start = max(start, min(m.freeAt, m.position-1)) // A salvage may have cut the rota since its writer read it.
+			start = max(start, min(m.freeAt, m.position-1))
 		}
 	}
 	r.holder, r.length = holder{freeAt: start}, head.Position

@@ -42,7 +42,7 @@ const prefixVoid = "void:"
 type File struct {
 	// Loss names the salvage or the restore that the file is for: see [client.Client.ResumeFunds].
 	Loss string
-	// Others is the sum of the requests that the file does not explain, and that the operator vouches for: see [payments.Doubts].
+	// Others is the sum of the requests that the file does not explain, and that the operator vouches for.
 	Others int64
 	payments.Queueing
 
@@ -67,10 +67,14 @@ func Read(from io.Reader, listed int) (*File, error) {
 		return nil, err
 	}
 	var last int
+	var names payments.Names
 	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, kinds: map[int]string{}, reversed: map[client.Key]bool{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
 		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], fields[9], fields[10], fields[11]}
+		if err := r.readNames(&names, line); err != nil {
+			return err
+		}
 		request, err := r.parse()
 		if err != nil {
 			return err
@@ -88,7 +92,7 @@ func Read(from io.Reader, listed int) (*File, error) {
 		}
 		return nil
 	})
-	switch {
+	switch err = cmp.Or(err, names.Err()); {
 	case err != nil:
 	case len(f.lines) == 0:
 		err = errors.New("it has no request below its header: if nothing was lost, give --nothing")

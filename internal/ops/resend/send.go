@@ -31,15 +31,11 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
-	batch, err := f.batchOfLoss(ctx, c)
-	if err != nil {
-		return nil, fmt.Errorf("nothing was sent: %w", err)
-	}
-	s := &sender{File: f, client: c, batch: batch, loss: status.GetGeneration().GetId(), onHold: everyShardOnHold, faults: map[int]error{}, leftOut: map[int]error{}}
+	s := &sender{File: f, client: c, loss: status.GetGeneration().GetId(), onHold: everyShardOnHold, faults: map[int]error{}, leftOut: map[int]error{}}
 	check := func() error {
 		return s.do(ctx, s.checkVoids, s.checkHold, s.findLookalikes, s.checkMarkets)
 	}
-	err = batch.InTurn(ctx, c, f.keysInDoubt, f.Queueing, check, func(turn *payments.Turn) error {
+	err = payments.InTurn(ctx, c, f.claim(), f.Queueing, check, func(turn *payments.Turn) error {
 		s.turn = turn
 		return s.sendInOrder(ctx)
 	})
@@ -99,7 +95,6 @@ func (s *sender) do(ctx context.Context, steps ...func(context.Context) error) e
 type sender struct {
 	*File
 	client *client.Client
-	batch  *payments.Batch
 	turn   *payments.Turn
 	loss   string
 	onHold bool

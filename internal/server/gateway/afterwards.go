@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -53,6 +54,6 @@ func (s marketService) MoveFunds(ctx context.Context, conn *connect.BidiStream[p
 // resolverOf returns the method that resolves the keys of op's requests.
 func resolverOf(op schema.Op) *single {
 	return singleOf(schema.Resolve, func(r *schema.Request, m *pb.ResolveRequest) error {
-		return convert.DecodeLookup(r, schema.Resolve, op, m)
+		return cmp.Or(convert.DecodeLookup(r, schema.Resolve, op, m), convert.SpareDepositsRota(r))
 	}, convert.EncodeReceipt)
 }

@@ -71,3 +71,11 @@ func TestMoveFundsKeepsDutiesApart(t *testing.T) {
 		must(t, s.CloseSend())
 	}
 }
+
+func TestNoSettlerCanMarkTheTurnsOfDeposits(t *testing.T) {
+	h := start(t, accept)
+	h.raiseProtocol()
+	const key = `{"market":"north.files-of-deposits-3f-turn","account":"homeward","requestId":"done:f:r:0"`
+	wantError(t, h.post("MarketService/ResolvePayout", key+`}`), "invalid_argument", "files of deposits")
+	wantError(t, h.post("MarketService/ReversePayout", key+`,"payoutRequestId":"done:f:r:0"}`), "invalid_argument", "files of deposits")
+}

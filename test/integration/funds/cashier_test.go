@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,19 +90,21 @@ func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
 			}
 			return command
 		}
-		original := file("007", "8", "1.10", "123456789012345678")
+		b.command(succeeds, pay+" north.ana 10 --request-id 007") // As an earlier release left the file half paid.
+		b.command(fails, file("007", "8", "1.10", "123456789012345678"), "nothing was sent", "line 2", "put # before")
+		b.command(fails, file("7", "8"), "nothing was sent", "line 2", "under 007")
+		original := file("#007", "8", "#1.10", "123456789012345678")
 		b.command(succeeds, original)
 		b.command(succeeds, pay+" north.ana 10 --request-id okt-1")
-		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000", "01-Oct", "01-okt"} {
-			b.command(fails, file(changed, "new"), "nothing was sent", "line 2", "under okt-1", "spreadsheet")
+		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000", "01-Oct", "01-okt", "46661"} {
+			b.command(fails, file(changed, "new"), "nothing was sent", "line 2", "spreadsheet")
 		}
 		b.command(succeeds, original)
-		b.command(fails, file("007", "8", "1.1", "123456789012345678")+" --others 10", "nothing was sent", "line 4", "under 1.10", "give --others 20")
-		longer := file("007", "8", "1.10", "123456789012345678", "9")
-		b.command(fails, longer, "nothing was sent", "line 6", "under okt-1", "give --others 10")
-		b.command(fails, longer+" --others 20", "nothing was sent")
+		longer := file("#007", "8", "#1.10", "123456789012345678", "46662")
+		others := regexp.MustCompile(`give (--others \d+)`).FindStringSubmatch(b.command(fails, longer, "nothing was sent", "under okt-1"))[1]
+		b.command(fails, longer+" "+others+"0", "nothing was sent")
 		for range 2 {
-			b.command(succeeds, longer+" --others 10")
+			b.command(succeeds, longer+" "+others)
 		}
 	}
 	b.command(succeeds, "account read north.ana", "balance 120")

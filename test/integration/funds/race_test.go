@@ -1,7 +1,6 @@
 package funds
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -14,89 +13,78 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
-	"github.com/kestrel-odds/homeward/internal/ops/resend"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-func TestAFileAndItsSavedCopyThatRunAtOncePayOnce(t *testing.T) {
+func TestAFileAndItsCorrectionAreNotMixed(t *testing.T) {
 	b := open(t, oneOfEach)
-	b.create("north.final")
-	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 1000})
-	b.accept(bet("north.final", "north.ana", "b", 1000))
-	pay := func(id string, report func(payments.Progress)) {
-		f, err := payments.ReadPayouts(strings.NewReader(payments.Header+"\nnorth.ana,"+id+",100\n"), "north.final", payments.Options{Total: 100})
-		harness.Must(t, err)
-		_, err = f.Pay(t.Context(), b.sdk, report)
-		t.Logf("the file with %s ends with %v", id, err) // Either may be refused.
-	}
-	pay("007", func(p payments.Progress) {
-		if isCheckedAndUnsent := !p.Checking && p.Done == 0; isCheckedAndUnsent {
-			pay("7", func(payments.Progress) {})
+	for i, way := range []string{"payouts", "deposits"} {
+		name := fmt.Sprint("north.n", i)
+		b.stake(name)
+		wrong, right := []line{{name, "win-1", 100}, {name, "win-2", 100}}, []line{{name, "win-2", 150}, {name, "win-1", 100}}
+		overtake := sync.OnceFunc(func() { wantHeldUp(t, b.pay(t.Context(), way, name, right, 250, payments.Queueing{}, quietly)) })
+		harness.Must(t, b.pay(t.Context(), way, name, wrong, 200, payments.Queueing{}, func(p payments.Progress) {
+			if !p.Checking {
+				overtake()
+			}
+		}))
+		if err := b.pay(t.Context(), way, name, right, 250, payments.Queueing{}, quietly); !strings.Contains(fmt.Sprint(err), "nothing was sent: line 2") {
+			t.Errorf("%s: the correction ended with %v", way, err)
 		}
-	})
-	if paid := 1000 - b.escrow("north.final"); paid != 100 {
-		t.Errorf("%d was paid, of the 100 that is owed", paid)
+		b.awaitBalance(name, 200)
 	}
 }
 
 func TestAFileIsCheckedAgainIfAnotherWasPaidDuringItsCheck(t *testing.T) {
 	b := open(t, oneOfEach)
 	b.stake("north.a")
-	pay := b.payers("north.a", "north.a")["payouts"]
+	pay := b.payer("payouts", "north.a")
 	payCopy := sync.OnceFunc(func() { harness.Must(t, pay(t.Context(), []string{"7"}, payments.Queueing{}, quietly)) })
-	if err := pay(t.Context(), []string{"007"}, payments.Queueing{}, func(payments.Progress) { payCopy() }); !strings.Contains(fmt.Sprint(err), "does not explain") {
+	if err := pay(t.Context(), []string{"#007"}, payments.Queueing{}, func(payments.Progress) { payCopy() }); !strings.Contains(fmt.Sprint(err), "does not explain") {
 		t.Errorf("the file that was overtaken ended with %v", err)
 	}
 	harness.Must(t, pay(t.Context(), []string{"7", "8"}, payments.Queueing{}, quietly))
 	b.awaitBalance("north.a", 200)
 }
 
-// payer makes a file of payments of 100 to one account, in one of the four ways.
-type payer func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error
-
-// payers gives each file of deposits a batch of its own, so that only its spelling can give a copy away.
-func (b *bank) payers(market, account string) map[string]payer {
-	return b.payersIn("", market, account)
+// line is one of a file's, as it is spelt there.
+type line struct {
+	account, id string
+	amount      int64
 }
 
-func (b *bank) payersIn(batch, market, account string) map[string]payer {
-	table := func(header, format string, ids []string) *strings.Reader {
+// pay runs a file of payouts from a market, or else of deposits in a batch.
+func (b *bank) pay(ctx context.Context, way, where string, lines []line, total int64, q payments.Queueing, report func(payments.Progress)) error {
+	text := payments.Header + "\n"
+	for _, l := range lines {
+		text += fmt.Sprintf("%s,%s,%d\n", l.account, l.id, l.amount)
+	}
+	options := payments.Options{Total: total, Queueing: q}
+	if way == "deposits" {
+		f, err := payments.ReadDeposits(strings.NewReader(text), where, options)
+		if err == nil {
+			_, err = f.Make(ctx, b.sdk, report)
+		}
+		return err
+	}
+	f, err := payments.ReadPayouts(strings.NewReader(text), where, options)
+	if err == nil {
+		_, err = f.Pay(ctx, b.sdk, report)
+	}
+	return err
+}
+
+// payer runs a file that pays one account 100 under each id.
+type payer func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error
+
+// payer pays an account from the market, or in the batch, that has its name.
+func (b *bank) payer(way, name string) payer {
+	return func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error {
+		var lines []line
 		for _, id := range ids {
-			header += "\n" + fmt.Sprintf(format, account, id)
+			lines = append(lines, line{name, id, 100})
 		}
-		return strings.NewReader(header + "\n")
-	}
-	options := func(ids []string, q payments.Queueing) payments.Options {
-		return payments.Options{Total: 100 * int64(len(ids)), Queueing: q}
-	}
-	resent := func(format string) payer {
-		return func(ctx context.Context, ids []string, q payments.Queueing, _ func(payments.Progress)) error {
-			f, err := resend.Read(table(resend.Header, format, ids), len(ids))
-			if err != nil {
-				return err
-			}
-			f.Queueing = q
-			_, err = f.Send(ctx, b.sdk, true)
-			return err
-		}
-	}
-	return map[string]payer{
-		"payouts": func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error {
-			f, err := payments.ReadPayouts(table(payments.Header, "%s,%s,100", ids), market, options(ids, q))
-			if err == nil {
-				_, err = f.Pay(ctx, b.sdk, report)
-			}
-			return err
-		},
-		"deposits": func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error {
-			f, err := payments.ReadDeposits(table(payments.Header, "%s,%s,100", ids), cmp.Or(batch, fmt.Sprint(account, ids)), options(ids, q))
-			if err == nil {
-				_, err = f.Make(ctx, b.sdk, report)
-			}
-			return err
-		},
-		"resent payouts":  resent("payout," + market + ",%s,%s,100"),
-		"resent deposits": resent("deposit,,%s,%s,100"),
+		return b.pay(ctx, way, name, lines, 100*int64(len(ids)), q, report)
 	}
 }
 
@@ -111,25 +99,20 @@ func quietly(payments.Progress) {}
 
 func TestOneOfSeveralSpellingsOfAFileIsPaid(t *testing.T) {
 	b := open(t, oneOfEach)
-	for i, ways := range [][]string{
-		{"payouts", "payouts"}, {"deposits", "deposits"}, {"resent payouts", "resent payouts"},
-		{"resent deposits", "resent deposits"}, {"payouts", "resent payouts"}, {"deposits", "resent deposits"},
-	} {
+	for i, way := range []string{"payouts", "deposits"} {
 		name := fmt.Sprintf("south.n%d", i)
 		b.stake(name)
 		var runs sync.WaitGroup
-		for j, ids := range [][]string{{"007", "008"}, {"7", "8"}, {"8.0", "7.0"}, {"007", "008"}} {
+		for _, ids := range [][]string{{"#007", "#008"}, {"7", "8"}, {"8", "7"}, {"#007", "#008"}} {
 			runs.Go(func() {
-				err := b.payers(name, name)[ways[j%2]](t.Context(), ids, payments.Queueing{Wait: time.Minute}, quietly)
+				err := b.payer(way, name)(t.Context(), ids, payments.Queueing{Wait: time.Minute}, quietly)
 				if err != nil && !strings.Contains(err.Error(), "does not explain") {
-					t.Errorf("%v: %v", ways, err)
+					t.Errorf("%s: %v", way, err)
 				}
 			})
 		}
 		runs.Wait()
-		if paid := b.account(name).Balance; paid != 200 {
-			t.Errorf("%v: %d was paid, of the 200 that is owed", ways, paid)
-		}
+		b.awaitBalance(name, 200)
 	}
 }
 
@@ -162,22 +145,22 @@ func TestAKilledRunKeepsItsTurnUntilItsFileIsFinished(t *testing.T) {
 	b := open(t, oneOfEach)
 	b.stake("north.a")
 	b.stake("north.b")
-	pay, now := b.payers("north.a", "north.a")["payouts"], payments.Queueing{}
-	b.pause(pay, "007", "008")
+	pay, now := b.payer("payouts", "north.a"), payments.Queueing{}
+	b.pause(pay, "#007", "#008")
 	wantHeldUp(t, pay(t.Context(), []string{"7", "8"}, now, quietly))
-	harness.Must(t, b.payers("north.b", "north.b")["payouts"](t.Context(), []string{"7"}, now, quietly))
-	harness.Must(t, pay(t.Context(), []string{"008", "007"}, now, quietly))
-	harness.Must(t, pay(t.Context(), []string{"007", "008", "009"}, now, quietly))
+	harness.Must(t, b.payer("payouts", "north.b")(t.Context(), []string{"7"}, now, quietly))
+	harness.Must(t, pay(t.Context(), []string{"#008", "#007"}, now, quietly))
+	harness.Must(t, pay(t.Context(), []string{"#007", "#008", "#009"}, now, quietly))
 	b.awaitBalance("north.a", 300)
 }
 
 func TestOnlyTheRunsThatAreNamedAsStoppedLoseTheirTurn(t *testing.T) {
 	b := open(t, oneOfEach)
 	b.stake("north.a")
-	pay := b.payers("north.a", "north.a")["payouts"]
-	b.pause(pay, "007")
+	pay := b.payer("payouts", "north.a")
+	b.pause(pay, "#007")
 	first := wantHeldUp(t, pay(t.Context(), []string{"7"}, payments.Queueing{}, quietly))
-	b.pause(pay, "007")
+	b.pause(pay, "#007")
 	second := wantHeldUp(t, pay(t.Context(), []string{"7"}, payments.Queueing{Stopped: []string{first}}, quietly))
 	path := filepath.Join(t.TempDir(), "payouts.csv")
 	harness.Must(t, os.WriteFile(path, []byte(payments.Header+"\nnorth.a,7,100\n"), 0o600))
@@ -191,12 +174,12 @@ func TestOnlyTheRunsThatAreNamedAsStoppedLoseTheirTurn(t *testing.T) {
 func TestARunThatEndsInDoubtKeepsItsTurn(t *testing.T) {
 	b := open(t, oneOfEach)
 	b.stake("north.a")
-	pay := b.payers("north.a", "north.a")["payouts"]
+	pay := b.payer("payouts", "north.a")
 	_, err := b.sdk.Halt(t.Context(), "h", nil)
 	harness.Must(t, err)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	err = pay(ctx, []string{"007"}, payments.Queueing{}, func(p payments.Progress) {
+	err = pay(ctx, []string{"#007"}, payments.Queueing{}, func(p payments.Progress) {
 		if !p.Checking {
 			time.AfterFunc(500*time.Millisecond, interrupt)
 		}
@@ -207,23 +190,6 @@ func TestARunThatEndsInDoubtKeepsItsTurn(t *testing.T) {
 	_, err = b.sdk.ReopenAll(t.Context(), "h", nil)
 	harness.Must(t, err)
 	wantHeldUp(t, pay(t.Context(), []string{"7"}, payments.Queueing{}, quietly))
-	harness.Must(t, pay(t.Context(), []string{"007"}, payments.Queueing{}, quietly))
+	harness.Must(t, pay(t.Context(), []string{"#007"}, payments.Queueing{}, quietly))
 	b.awaitBalance("north.a", 100)
-}
-
-func TestATruthValueInAnotherLanguageIsPaidOnce(t *testing.T) {
-	b := open(t, oneOfEach)
-	for i, ids := range [][2]string{{"TRUE", "WAAR"}, {"false", "FALSCH"}, {"waar", "WAAR"}, {"WAAR", "TRUE"}} {
-		for j, way := range []string{"deposits", "resent deposits"} {
-			account := fmt.Sprintf("north.n%d-%d", i, j)
-			pay := b.payers("", account)[way]
-			b.accept(client.Deposit{Account: account, RequestID: ids[0], Amount: 100})
-			if err := pay(t.Context(), ids[1:], payments.Queueing{}, quietly); !strings.Contains(fmt.Sprint(err), "may repeat") {
-				t.Errorf("%s: %s saved as %s ended with %v", way, ids[0], ids[1], err)
-			}
-		}
-	}
-	for _, id := range []string{"BONUS", "REFUND"} {
-		harness.Must(t, b.payers("", "north.ana")["deposits"](t.Context(), []string{id}, payments.Queueing{}, quietly))
-	}
 }

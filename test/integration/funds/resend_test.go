@@ -71,7 +71,7 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 		return b.resend("kind,market,account,request_id,amount\n" + lines)
 	}
 	allButThePayout := "freeze,," + customer + ",inquiry,\nwithdrawal,," + customer + ",bank-1,800\n" +
-		"deposit,," + customer + ",007,1000\nclose," + lost + ",,full-time,\n"
+		"deposit,," + customer + ",#007,1000\nclose," + lost + ",,full-time,\n"
 	b.command(fails, resend("deposit,,"+customer+",7,1000\n"), "007")
 	b.command(fails, b.resend(everyColumn+"release,"+lost+",123,kept,10,b1,lapsed\n"), "but 00123 has")
 	b.command(fails, resend(allButThePayout), "line 3", "its account has too little")
@@ -219,21 +219,23 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	b.accept(client.AccountChange{Account: "north.bo", RequestID: "007", Status: client.AccountExcluded})
 	b.accept(client.AccountChange{Account: "north.cy", RequestID: "007", Status: client.AccountFrozen})
 	b.accept(client.StatusChange{Market: "north.m", RequestID: "007", Status: client.Suspended})
-	const sound = everyColumn + "deposit,,north.ana,3-9,100,,\nclose,north.m,,end,,,\n"
+	const sound = everyColumn + "deposit,,north.ana,#3-9,100,,\nclose,north.m,,end,,,\n"
 	for lines, want := range map[string]string{
 		"deposit,,north.ana,1234567890123450000,5,,": "only zeros after 15 digits",
-		"deposit,,north.ana,12-Jun,5,,":              "how a spreadsheet writes",
+		"deposit,,north.ana,12-Jun,5,,":              "put # before each deposit's request id",
 		"deposit,,north.bo,7,5,,":                    "under 007",
 		"payout,north.m,123,win,5,,":                 "but 00123 has",
-		"payout,north.m,2027-03-12,win,5,,":          "but 3-12 has",
+		"payout,north.m,2027-03-12,win,5,,":          "put # before each payout's account",
+		"payout,north.m,46458,win,5,,":               "but 3-12 has",
 		"release,north.m,123,r,5,b,lapsed":           "but 00123 has",
+		"release,north.m,#00123,r,5,1.1,lapsed":      "put # before each release's bet_request_id",
 		"exclude,,north.bo,7,,,":                     "under 007",
 		"freeze,,north.cy,7,,,":                      "under 007",
 		"suspend,north.m,,7,,,":                      "under 007",
 	} {
 		b.command(fails, b.resend(sound+lines+"\n"), "line 4", want)
 	}
-	joined, _, _ := strings.Cut(b.resend(sound+"deposit,,north.ana,8,5,,\ndeposit,,north.ana,008,5,,\n"), " --lines")
+	joined, _, _ := strings.Cut(b.resend(sound+"deposit,,north.ana,8,5,,\ndeposit,,north.ana,#008,5,,\n"), " --lines")
 	b.command(fails, joined+" --lines 3", "nothing was sent", "more requests")
 	const rounded = sound + "deposit,,north.ana,123456789012345000,5,,\n"
 	for _, whole := range []string{"withdrawal,,north.ana,987654321098765432,1,,\n", "freeze,,north.cy,987654321098765432,,,\n"} {
@@ -242,13 +244,13 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	if a := b.account("north.ana"); a.Balance != 100 {
 		t.Errorf("the refusals left %v", a)
 	}
-	b.command(succeeds, b.resend(sound+"payout,north.m,00123,win,5,,\nexclude,,north.bo,007,,,\nsuspend,north.m,,007,,,\ndeposit,,north.ana,1234567890123456789,5,,\n"))
+	b.command(succeeds, b.resend(sound+"payout,north.m,#00123,win,5,,\nexclude,,north.bo,#007,,,\nsuspend,north.m,,#007,,,\ndeposit,,north.ana,1234567890123456789,5,,\n"))
 	b.awaitBalance("north.ana", 105)
 
-	const nextDay = everyColumn + "deposit,,north.ana,3-10,100,,\n"
-	b.command(fails, b.resend(nextDay), "line 2", "under 3-9", "give --others 105")
-	b.command(fails, b.resend(nextDay)+" --others 100")
-	b.command(succeeds, b.resend(nextDay)+" --others 105")
+	const nextDay = everyColumn + "deposit,,north.ana,46456,100,,\n"
+	b.command(fails, b.resend(nextDay), "line 2", "under 3-9", "give --others 100")
+	b.command(fails, b.resend(nextDay)+" --others 105")
+	b.command(succeeds, b.resend(nextDay)+" --others 100")
 	b.awaitBalance("north.ana", 205)
 }
 

@@ -1,8 +1,11 @@
 package funds
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -19,7 +22,7 @@ import (
 func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 	b := open(t, oneOfEach)
 	b.create("north.m")
-	harness.Must(t, b.payers("", "north.ana")["deposits"](t.Context(), []string{"7"}, payments.Queueing{}, quietly))
+	harness.Must(t, b.payer("deposits", "north.ana")(t.Context(), []string{"7"}, payments.Queueing{}, quietly))
 	b.accept(bet("north.m", "north.ana", "b", 100))
 
 	var feed client.Feed
@@ -42,7 +45,7 @@ func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 	}
 	feed.AllKinds = true
 	harness.Must(t, read())
-	if got := fmt.Sprint(records); got != "map[north.files-of-deposits:2 north.files-of-deposits-BATCH:1 north.files-of-deposits-BATCH-turn:2 north.m:2]" {
+	if got := fmt.Sprint(records); got != "map[north.files-of-deposits-BATCH-turn:2 north.m:2]" {
 		t.Errorf("the reader got %s", got)
 	}
 }
@@ -57,8 +60,8 @@ func TestOneSpellingIsPaidAlthoughTheRotasRegionDiesAsTurnsAreTaken(t *testing.T
 	notePaying := sync.OnceFunc(func() { close(paying) })
 	var runs sync.WaitGroup
 	for i := range accounts {
-		pay := b.payers("", fmt.Sprint("south.n", i))["deposits"]
-		for _, ids := range [][]string{{"007", "008"}, {"7", "8"}} {
+		pay := b.payer("deposits", fmt.Sprint("south.n", i))
+		for _, ids := range [][]string{{"#007", "#008"}, {"7", "8"}} {
 			runs.Go(func() {
 				err := pay(t.Context(), ids, payments.Queueing{Wait: time.Minute}, func(p payments.Progress) {
 					if !p.Checking {
@@ -79,30 +82,125 @@ func TestOneSpellingIsPaidAlthoughTheRotasRegionDiesAsTurnsAreTaken(t *testing.T
 	}
 }
 
-// The turn survives, and its end does not. Its file cannot be run again either, since no payout is made during the halt.
-func TestResendGoesOnFromATurnThatASalvageCutInTwo(t *testing.T) {
+// The turn survives, and its end does not.
+func TestATurnThatASalvageCutInTwoHoldsNothingUp(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a salvage")
 	}
 	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
 	b.stake("north.a")
-	pay := b.payers("north.a", "north.a")["payouts"]
+	pay := b.payer("payouts", "north.a")
 	loseTheRest := sync.OnceFunc(func() {
 		b.AwaitEveryCopy()
 		b.Fault("kill", "south-1")
 	})
-	harness.Must(t, pay(t.Context(), []string{"007", "008"}, payments.Queueing{}, func(p payments.Progress) {
+	harness.Must(t, pay(t.Context(), []string{"#007", "#008"}, payments.Queueing{}, func(p payments.Progress) {
 		if !p.Checking {
 			loseTheRest()
 		}
 	}))
 	b.salvageWithoutNorth()
 
-	resend := b.resend(everyColumn + "payout,north.a,north.a,007,100,,\npayout,north.a,north.a,009,100,,\n")
-	stopped := wantHeldUp(t, errors.New(b.command(fails, resend, "nothing was sent")))
-	for range 2 {
-		b.command(succeeds, resend+" --stopped "+stopped)
-	}
-	b.awaitBalance("north.a", 200)
+	b.command(succeeds, b.resend(everyColumn+"payout,north.a,north.a,#007,100,,\n"))
+	harness.Must(t, pay(t.Context(), []string{"#007", "#008", "#009"}, payments.Queueing{}, quietly))
+	b.awaitBalance("north.a", 300)
 	b.command(succeeds, "books check")
+}
+
+// whilePaying runs a file of two payouts, and calls do once it has its turn and has sent nothing.
+func (b *bank) whilePaying(market string, do func()) error {
+	once := sync.OnceFunc(do)
+	return b.payer("payouts", market)(b.t.Context(), []string{"win-1", "win-2"}, payments.Queueing{}, func(p payments.Progress) {
+		if !p.Checking {
+			once()
+		}
+	})
+}
+
+func TestNoCommandReversesThePayoutsOfAFileThatIsRunning(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.stake("north.a")
+	b.accept(client.StatusChange{Market: "north.a", RequestID: "off", Status: client.Closed})
+	b.accept(client.Payout{Market: "north.a", Account: "north.a", RequestID: "win-1", Amount: 100})
+	harness.Must(t, b.whilePaying("north.a", func() {
+		_, err := payments.Void(t.Context(), b.sdk, "north.a", 100, payments.Queueing{}, quietly, func() error { return nil })
+		wantHeldUp(t, err)
+		b.command(fails, "market reverse north.a north.a win-1", "nothing was sent", "If it was wrong", "--stopped")
+	}))
+	b.awaitBalance("north.a", 200)
+	b.command(succeeds, "market resettle north.a --wrong 200 --void", "took back 200")
+}
+
+func TestARunThatWasWronglyNamedAsStoppedDoesNotCallAReversedLinePaid(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.stake("north.a")
+	b.accept(client.Payout{Market: "north.a", Account: "north.a", RequestID: "win-1", Amount: 100})
+	err := b.whilePaying("north.a", func() {
+		run := wantHeldUp(t, b.payer("payouts", "north.a")(t.Context(), []string{"other"}, payments.Queueing{}, quietly))
+		b.command(succeeds, "market reverse north.a north.a win-1 --stopped "+run)
+	})
+	if !strings.Contains(fmt.Sprint(err), "has been reversed") {
+		t.Errorf("the file ended with %v", err)
+	}
+}
+
+func TestABetNeitherTakesATurnNorEndsOne(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.stake("north.a")
+	sum := sha256.Sum256([]byte("north.a"))
+	rota := fmt.Sprintf("north.files-of-%x", sum[:12])
+	forge := func(mark string) {
+		b.want("UNKNOWN_MARKET", bet(rota, "homeward", mark, 1))
+		b.want("ABORTED", client.Resolve{Market: rota, Account: "homeward", RequestID: mark, Kind: client.KindCancel})
+	}
+	forge("ask:file:mallory:0")
+	harness.Must(t, b.whilePaying("north.a", func() {
+		marks, err := b.sdk.ReadMarket(t.Context(), client.Read{Market: rota, Limit: 10, AllKinds: true})
+		harness.Must(t, err)
+		forge(strings.Replace(marks.Records[2].RequestId, "ask:", "done:", 1))
+		wantHeldUp(t, b.payer("payouts", "north.a")(t.Context(), []string{"other"}, payments.Queueing{}, quietly))
+	}))
+}
+
+func TestNoCommandCallsAReversedPayoutAccepted(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.stake("north.a")
+	const pay = "market payout north.a north.a 500 --request-id win-1"
+	for range 2 {
+		b.command(succeeds, pay, "accepted")
+	}
+	b.command(succeeds, "market reverse north.a north.a win-1")
+	for command, exit := range map[string]bool{pay: fails, "bet get north.a north.a win-1 --kind payout": succeeds, "bet resolve north.a north.a win-1 --kind payout": succeeds} {
+		if out := b.command(exit, command, "reversed"); strings.Contains(out, "accepted") {
+			t.Errorf("%s says %s", command, out)
+		}
+	}
+}
+
+func TestAFileOfDepositsToNewAccountsNeedsNoStore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for volumes to be evicted")
+	}
+	stores := filepath.Join(t.TempDir(), "stores")
+	b := open(t, rig.Options{
+		Nodes: 1, Copies: 1, Shards: 1, VolumeBytes: "4KiB", KeepLocal: "1s",
+		Archive: fmt.Sprintf("north=file://%s/north,south=file://%[1]s/south", stores),
+	})
+	deposit := func(account string) {
+		b.command(succeeds, "account deposit --batch "+account+" --file "+b.file(account+";880001;500\n"))
+	}
+	deposit("north.ana")
+	harness.Await(t, "the first file's volumes to be evicted", func() error {
+		for range 20 {
+			b.accept(client.Deposit{Account: "north.filler", RequestID: client.NewRequestID(), Amount: 10})
+		}
+		stubs, _ := filepath.Glob(filepath.Join(b.Dir, "*-1", "data", "shard-volumes", "north-0", "*.stub"))
+		return harness.Expect(len(stubs) >= 6, "there are %d stubs", len(stubs))
+	})
+	harness.Must(t, os.Rename(stores, stores+"-away"))
+	for _, node := range []string{"north-1", "south-1"} { // So that nothing is left in their caches.
+		b.Fault("kill", node)
+		b.Fault("start", node)
+	}
+	deposit("north.bo")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/call"
@@ -80,7 +81,15 @@ type reversing interface {
 
 func DecodeReversal(r *schema.Request, m reversing) error {
 	*r = schema.Request{Op: schema.ReversePayout, Key: DecodeKey(m, schema.ReversePayout), BetRequestID: m.GetPayoutRequestId()}
-	return r.Validate()
+	return cmp.Or(r.Validate(), SpareDepositsRota(r))
+}
+
+// SpareDepositsRota is for a settler's request that can abort a payout's key, which there would pass for a cashier's turn.
+func SpareDepositsRota(r *schema.Request) error {
+	if strings.HasPrefix(r.Market, schema.DepositsRota) {
+		return fmt.Errorf("market %s is kept for the turns of files of deposits", r.Market)
+	}
+	return nil
 }
 
 func DecodeCancel(r *schema.Request, m cancelling) error {

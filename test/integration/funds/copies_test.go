@@ -1,0 +1,220 @@
+package funds
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/payments"
+)
+
+// idForms has ways to make the nth request id, each followed by what spreadsheets make of that.
+var idForms = [][]string{
+	{"win-%d"}, {"88412%d"}, {"6f1c2e0a-77b1-4c0e-9d3a-00000000000%d"},
+	{"00%d", "%d", "%d.00"}, {"%de2", "%d00"}, {"%d.10", "%d.1", "0%d.Okt"},
+	{"3-%d", "0%d-Mar", "2027-03-0%d", "4644%d"}, {"okt-%d", "0%d-okt", "okt-0%d", "4666%d"},
+	{"%d234567890123456", "%d234567890123450", "%d234567890123460", "%d234570000000000", "%d.23457E+15"},
+}
+
+// debt is what one maker's file owes, and the runs of its copies. Each line has an account of its own,
+// so a second payment to one is that line paid twice, under whatever name.
+type debt struct {
+	*bank
+	seed       uint64
+	way, where string
+	forms      [][]string // Of each line's id.
+	lines      []line     // As the maker wrote them.
+}
+
+func (b *bank) newDebt(seed uint64) *debt {
+	dice := rand.New(rand.NewPCG(seed, 0))
+	d := &debt{bank: b, seed: seed, way: []string{"payouts", "deposits"}[seed%2], where: fmt.Sprint("north.file", seed)}
+	b.stake(d.where)
+	forms := idForms[int(seed/2)%len(idForms)]
+	var openings []client.Request
+	for n := range 3 + dice.IntN(6) {
+		if dice.IntN(8) == 0 {
+			forms = idForms[dice.IntN(len(idForms))]
+		}
+		account := fmt.Sprintf("%s.c%d-%d", []string{"north", "south"}[n%2], seed, n)
+		d.forms, d.lines = append(d.forms, forms), append(d.lines, line{account, fmt.Sprintf(forms[0], n+1), 100})
+		openings = append(openings, client.Deposit{Account: account, RequestID: "opening", Amount: 1})
+	}
+	b.accept(openings...)
+	return d
+}
+
+// marked returns the maker's lines with the cure that a refusal gives.
+func (d *debt) marked() []line {
+	lines := slices.Clone(d.lines)
+	for n := range lines {
+		lines[n].id = "#" + lines[n].id
+	}
+	return lines
+}
+
+// drawCopy returns the file after any of the things that people do to it.
+func (d *debt) drawCopy(dice *rand.Rand) []line {
+	lines := slices.Clone(d.lines)
+	switch form := dice.IntN(12); dice.IntN(3) {
+	case 0:
+		lines = d.marked()
+	case 1:
+		for n, forms := range d.forms {
+			if len(forms) > 1 {
+				lines[n].id = fmt.Sprintf(forms[1+form%(len(forms)-1)], n+1)
+			}
+		}
+	}
+	switch at := 1 + dice.IntN(len(lines)-1); dice.IntN(8) {
+	case 0:
+		lines = lines[:at]
+	case 1:
+		lines = append(lines[:at], d.drawCopy(dice)...)
+	case 2:
+		lines = append(lines[:at], d.marked()[at:]...)
+	case 3:
+		lines[at].amount += 50
+	}
+	dice.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	return lines
+}
+
+var heldUpBy = regexp.MustCompile(`--stopped (\S+)`)
+
+// run pays a copy under its own sum, which catches nothing. It is interrupted after so many reports, if there are that many.
+func (d *debt) run(lines []line, q payments.Queueing, reports int) error {
+	ctx, interrupt := context.WithCancel(d.t.Context())
+	defer interrupt()
+	var total int64
+	for _, l := range lines {
+		total += l.amount
+	}
+	err := d.pay(ctx, d.way, d.where, lines, total, q, func(p payments.Progress) {
+		if !p.Checking {
+			if reports--; reports == 0 {
+				interrupt()
+			}
+		}
+	})
+	for _, l := range lines {
+		if paid := d.paidTo(l.account); len(paid) > 1 || err == nil && paid[strings.TrimPrefix(l.id, "#")] != l.amount {
+			d.t.Errorf("seed %d: the %s %v ended with %v, and %s has %v", d.seed, d.way, lines, err, l.account, paid)
+		}
+	}
+	return err
+}
+
+// paidTo returns what an account has had from files, by request id.
+func (d *debt) paidTo(account string) map[string]int64 {
+	paid := map[string]int64{}
+	for e, err := range d.sdk.Statement(d.t.Context(), account, 0) {
+		if err != nil {
+			d.t.Error(err)
+		} else if e.Outcome == client.Accepted && e.RequestId != "opening" {
+			paid[e.RequestId] += e.Amount
+		}
+	}
+	return paid
+}
+
+// runCopies runs a few at once, and some of those are interrupted. It then ends the turns that they have kept.
+func (d *debt) runCopies(round uint64) {
+	dice := rand.New(rand.NewPCG(d.seed, 1+round))
+	var runs sync.WaitGroup
+	for range 1 + dice.IntN(3) {
+		lines, reports := d.drawCopy(dice), dice.IntN(8)-3
+		runs.Go(func() { _ = d.run(lines, payments.Queueing{Wait: time.Second}, reports) }) // Any copy may be refused.
+	}
+	runs.Wait()
+	errProbed := errors.New("probed")
+	probe := func(stopped ...string) error {
+		claim := payments.Claim{Batch: d.where}
+		if d.way == "payouts" {
+			claim.Market = d.where
+		}
+		return payments.InTurn(d.t.Context(), d.sdk, claim, payments.Queueing{Stopped: stopped}, func() error { return errProbed }, nil)
+	}
+	if held := heldUpBy.FindStringSubmatch(probe().Error()); held != nil {
+		d.endDoubts()
+		if err := probe(strings.Split(held[1], ",")...); !errors.Is(err, errProbed) {
+			d.t.Errorf("seed %d: --stopped gets %v", d.seed, err)
+		}
+	}
+}
+
+// endDoubts stands for the time that a person takes to see that a run has stopped. Its last requests arrive meanwhile.
+func (d *debt) endDoubts() {
+	for _, l := range d.lines {
+		if _, err := d.sdk.Deposit(d.t.Context(), client.Deposit{Account: l.account, RequestID: "opening", Amount: 1}); err != nil {
+			d.t.Error(err)
+		}
+	}
+	time.Sleep(time.Second)
+}
+
+// finish runs the maker's file, which may be refused only if a copy has paid one of its lines in another way.
+func (d *debt) finish() (paidWhole bool) {
+	err := d.run(d.marked(), payments.Queueing{}, 0)
+	if err != nil && !slices.ContainsFunc(d.lines, func(l line) bool { paid := d.paidTo(l.account); return len(paid) > 0 && paid[l.id] != l.amount }) {
+		d.t.Errorf("seed %d: the maker's %s %v end with %v", d.seed, d.way, d.lines, err)
+	}
+	return err == nil
+}
+
+func (b *bank) newDebts(first, count uint64) (debts []*debt) {
+	for seed := range count {
+		debts = append(debts, b.newDebt(first+seed))
+	}
+	return debts
+}
+
+func eachAtOnce(debts []*debt, do func(*debt)) {
+	var all sync.WaitGroup
+	for _, d := range debts {
+		all.Go(func() { do(d) })
+	}
+	all.Wait()
+}
+
+func TestNoMixOfCopiesPaysALineTwiceOrSucceedsWithOneUnpaid(t *testing.T) {
+	b := open(t, oneOfEach)
+	debts := b.newDebts(0, 72)
+	eachAtOnce(debts, func(d *debt) {
+		for round := range uint64(3) {
+			d.runCopies(round)
+		}
+	})
+	if refused := slices.DeleteFunc(slices.Clone(debts), (*debt).finish); len(refused) > len(debts)/2 {
+		t.Errorf("%d of %d files cannot be finished, so the test shows little", len(refused), len(debts))
+	}
+}
+
+// The salvage loses all that North's shard took in the second round, turns included, and keeps the deposits in South's.
+func TestNoMixOfCopiesPaysALineTwiceAcrossASalvage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
+	debts := b.newDebts(1000, 54)
+	eachAtOnce(debts, func(d *debt) { d.runCopies(0) })
+	b.AwaitEveryCopy()
+	b.Fault("kill", "south-1")
+	eachAtOnce(debts, func(d *debt) { d.runCopies(1) })
+	b.salvageWithoutNorth()
+	b.command(succeeds, "books resend --nothing")
+	eachAtOnce(debts, func(d *debt) {
+		d.runCopies(2)
+		d.finish()
+	})
+	b.command(succeeds, "books check")
+}
