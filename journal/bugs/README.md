@@ -240,6 +240,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A deposit beyond `max_accounts` stayed in doubt](a-deposit-beyond-max-accounts-stays-in-doubt.md)
 - [A file of deposits to new accounts needed a store](a-file-of-deposits-needs-a-store.md)
 - [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
 - [The line took waiting for work](the-line-takes-waiting-for-work.md)

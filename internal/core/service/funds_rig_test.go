@@ -105,10 +105,10 @@ func (r *fundsRig) turn() bool {
 		r.Finish(r.now, read)
 	}
 	for _, reply := range e.Replies {
-		if name, ok := reply.Caller.(caller); ok {
-			r.told[string(name)] = describeAnswer(&reply.Answer)
-		} else {
+		if name, ok := reply.Caller.(caller); !ok {
 			r.Answered(r.now, reply.Tag, &reply.Answer)
+		} else if reply.Answer.Subcode != call.SetAside { // A node gives those to its line.
+			r.told[string(name)] = describeAnswer(&reply.Answer)
 		}
 	}
 	for _, call := range e.Calls {

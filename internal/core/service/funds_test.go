@@ -292,10 +292,12 @@ func TestAHaltStopsWithdrawalsAndNoDepositOrFreeze(t *testing.T) {
 func TestAccountsAndUnpaidMarketsAreBounded(t *testing.T) {
 	r := newFundsRig(t)
 	r.cfg.MaxAccounts, r.cfg.MaxLiveMarkets = 1, 1
-	for _, op := range []schema.Op{schema.Deposit, schema.Withdraw, schema.Resolve} {
+	for _, op := range []schema.Op{schema.Deposit, schema.Withdraw} {
 		r.want(op.Name(), r.call(cashier(op, "north.ben", "x", 1)), "undecided")
 	}
 	r.want("a freeze", r.call(freeze("north.ben", "x")), "undecided")
+	r.want("the resolve of a refused deposit", r.call(cashier(schema.Resolve, "north.cy", "x", 0)), "aborted")
+	r.want("one more than its margin allows", r.call(cashier(schema.Resolve, "north.ben", "x", 0)), "undecided")
 	exclusion := freeze("north.ben", "y")
 	exclusion.Status = schema.Excluded
 	r.want("a self-exclusion", r.call(exclusion), "accepted")

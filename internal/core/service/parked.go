@@ -53,6 +53,7 @@ func (p *parked) add(c *calls, req *schema.Request, from topology.NodeID) {
 	l.requests = append(l.requests, q)
 	p.due.Push(parkedUntil{l, c.now.Add(parkFor)})
 	p.count++
+	setAside(c, &q)
 }
 
 // stir is told of each account that may have gained money, or lost a debit or the right to spend.

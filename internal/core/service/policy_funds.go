@@ -33,8 +33,12 @@ func (sv *Service) whyFull() *Refusal {
 }
 
 // hasRoomForAccount lets anybody exclude themselves. Otherwise they could open an account and bet as soon as the bound was raised.
+// A resolve may pass the bound by a tenth, since a deposit that was refused for it stays in doubt until its key is aborted.
 func hasRoomForAccount(sv *Service, req *schema.Request) *Refusal {
 	most, excludes := sv.cfg.MaxAccounts, req.Op == schema.SetAccountStatus && req.Status == schema.Excluded
+	if req.Op == schema.Resolve {
+		most += (most + 9) / 10
+	}
 	return unless(most <= 0 || excludes || sv.draft.Accounts() < most || !sv.draft.AddsAccount(req), tooManyAccounts)
 }
 

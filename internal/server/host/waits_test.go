@@ -28,6 +28,17 @@ func fundedBetBy(account, market string) func(string) schema.Request {
 	}
 }
 
+const poor = 4
+
+// poorBetsOn has those accounts bet in turn.
+func poorBetsOn(market string) func(string) schema.Request {
+	bets := 0
+	return func(id string) schema.Request {
+		bets++
+		return fundedBetBy(fmt.Sprint("north.poor", bets%poor), market)(id)
+	}
+}
+
 func payoutTo(account string) func(string) schema.Request {
 	return func(id string) schema.Request {
 		return schema.Request{Op: schema.PayOut, Key: schema.Key{Market: "north.oaks", Account: account, RequestID: id, Tagged: schema.KindPayout}, Amount: 1}
@@ -39,11 +50,15 @@ func resolving(req schema.Request) func(string) schema.Request {
 }
 
 // withSouthStopped returns a cluster whose South shard has lost its owner, while every node is up.
-// north.oaks is closed with money to pay out, and north.poor has all of its money held for a bet in South.
+// north.oaks is closed with money to pay out, and each of the poor has all of its money held for a bet in South.
 func withSouthStopped(t *testing.T, version protocol.Version) *diskCluster {
 	c := newDiskClusterAt(t, 1, index.Tuning{}, version)
 	n, stake := c.nodes[0], betOn("north.oaks", "").Bet.Stake
-	for account, amount := range map[string]int64{"north.ana": 1 << 40, "south.bo": 1 << 40, "north.poor": stake} {
+	amounts := map[string]int64{"north.ana": 1 << 40, "south.bo": 1 << 40}
+	for i := range poor {
+		amounts[fmt.Sprint("north.poor", i)] = stake
+	}
+	for account, amount := range amounts {
 		n.accept(schema.Request{Op: schema.Deposit, Key: schema.Key{Account: account, RequestID: "d", Tagged: schema.KindCashier}, Amount: amount})
 	}
 	for _, market := range []string{"north.derby", "north.oaks", "south.cup"} {
@@ -75,7 +90,7 @@ func withSouthStopped(t *testing.T, version protocol.Version) *diskCluster {
 		}
 		return true
 	}
-	(&sender{now: &c.now}).send(n.Host, 1, fundedBetBy("north.poor", "south.cup"))
+	(&sender{now: &c.now}).send(n.Host, poor, poorBetsOn("south.cup"))
 	c.run(time.Second)
 	return c
 }
@@ -111,7 +126,7 @@ func TestWritesThatWaitForAStoppedShardHoldUpNoOthers(t *testing.T) {
 	doubt := func(id string) schema.Request { return resolving(betOn("south.cup", id))(id) }
 	for name, writes := range map[string]struct{ stuck, sound func(string) schema.Request }{
 		"bets of its accounts":      {fundedBetBy("south.bo", "north.derby"), fundedBetBy("north.ana", "north.derby")},
-		"bets that need its refund": {fundedBetBy("north.poor", "north.derby"), fundedBetBy("north.ana", "north.derby")},
+		"bets that need its refund": {poorBetsOn("north.derby"), fundedBetBy("north.ana", "north.derby")},
 		"payouts to its accounts":   {func(string) schema.Request { return uncredited }, payoutTo("north.ana")},
 		"resolves of those":         {resolving(uncredited), func(id string) schema.Request { return resolving(payoutTo("north.ana")(id))(id) }},
 		"resolves of its own keys":  {doubt, resolving(early)},
@@ -138,7 +153,7 @@ func TestNoNoticeCrossesALinkBeforeItsProtocol(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			c := withSouthStopped(t, shard.AsideSince-1)
-			c.nodes[entrance].beside(fundedBetBy("south.bo", "north.derby"), fundedBetBy("north.poor", "north.derby"))
+			c.nodes[entrance].beside(fundedBetBy("south.bo", "north.derby"), poorBetsOn("north.derby"))
 		})
 	}
 }
