@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -47,37 +48,26 @@ func ReadJSON(b []byte, message proto.Message) error {
 	if !json.Valid(b) { // protojson reads the number 1e as 1.
 		return errors.New("a number in it is malformed")
 	}
-	if releasesNull(b, message) {
-		return errors.New("amount is null: give a positive one, or leave it out to release all that is left")
-	}
-	return nil
+	return refuseNull(b)
 }
 
-// releasesNull reports whether a message that was read from b has a release whose amount is null there. JavaScript
-// writes that for a sum that is not a number. Protobuf takes it for no amount, which would release the whole bet.
-func releasesNull(b []byte, message proto.Message) bool {
-	const null = "null"
-	type terms struct{ Amount json.RawMessage }
-	var text struct {
-		terms
-		Items []terms
+// refuseNull takes valid JSON. JavaScript writes null for a sum that is not a number, and for a date that it could not read. Protobuf
+// takes it for a field that was left out, which would release a whole bet, lift a limit, or drop a deadline or an exclusion's end.
+func refuseNull(b []byte) error {
+	if !bytes.Contains(b, []byte("null")) {
+		return nil
 	}
-	if !bytes.Contains(b, []byte(null)) || json.Unmarshal(b, &text) != nil {
-		return false
-	}
-	switch m := message.(type) {
-	case *pb.ReleaseBetRequest:
-		return string(text.Amount) == null
-	case *pb.Item:
-		return m.Kind == pb.RecordKind_RECORD_KIND_RELEASE && string(text.Amount) == null
-	case *pb.PlaceBetsRequest:
-		for i, item := range text.Items {
-			if string(item.Amount) == null && m.Items[i].Kind == pb.RecordKind_RECORD_KIND_RELEASE {
-				return true
-			}
+	in := json.NewDecoder(bytes.NewReader(b))
+	in.UseNumber()
+	for before := json.Token(nil); ; {
+		token, err := in.Token()
+		if err != nil {
+			return nil // That is its end.
+		} else if token == nil {
+			return fmt.Errorf("%v is null: give it a value, or leave it out", before) // protojson has refused one in a list.
 		}
+		before = token
 	}
-	return false
 }
 
 func readPlain(b []byte, bet *pb.PlaceBetRequest) bool {

@@ -3,10 +3,16 @@ package codec
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
@@ -84,6 +90,13 @@ func FuzzJSON(f *testing.F) {
 				}
 				continue
 			}
+			var tree any
+			if json.Unmarshal(text, &tree) == nil && hasNull(tree) {
+				if err == nil {
+					t.Fatalf("read %v from text with a null", got)
+				}
+				continue
+			}
 			if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
 				t.Fatalf("read %v (%v), but protojson reads %v (%v)", got, err, want, wantErr)
 			}
@@ -92,6 +105,33 @@ func FuzzJSON(f *testing.F) {
 			}
 		}
 	})
+}
+
+func hasNull(value any) bool {
+	switch v := value.(type) {
+	case map[string]any:
+		return slices.ContainsFunc(slices.Collect(maps.Values(v)), hasNull)
+	case []any:
+		return slices.ContainsFunc(v, hasNull)
+	}
+	return value == nil
+}
+
+func TestNoFieldOfAnyMessageMayBeNull(t *testing.T) {
+	protoregistry.GlobalTypes.RangeMessages(func(m protoreflect.MessageType) bool {
+		d := m.Descriptor()
+		for i := 0; i < d.Fields().Len() && d.ParentFile().Package() == "homeward.v1"; i++ {
+			for _, name := range []string{d.Fields().Get(i).JSONName(), d.Fields().Get(i).TextName()} {
+				if err := ReadJSON(fmt.Appendf(nil, `{%q: null}`, name), m.New().Interface()); !strings.HasPrefix(fmt.Sprint(err), name+" is null") {
+					t.Errorf("%s with a null %s: %v", d.Name(), name, err)
+				}
+			}
+		}
+		return true
+	})
+	if err := ReadJSON([]byte(`{"request_id": "null", "ref": ":null,"}`), new(pb.PlaceBetRequest)); err != nil {
+		t.Errorf("the word is refused in a string: %v", err)
+	}
 }
 
 func wantSameJSON(t *testing.T, m proto.Message) {

@@ -16,7 +16,7 @@ func TestANullAmountReleasesNothing(t *testing.T) {
 
 	const item = `{"kind": "RECORD_KIND_RELEASE", ` + release
 	var batch pb.PlaceBetsRequest
-	must(t, convert.JSONCodec{}.Unmarshal([]byte(`{"items": [`+item+`, "notAfter": null}, `+item+`, "amount": null}]}`), &batch))
+	must(t, convert.JSONCodec{}.Unmarshal([]byte(`{"items": [`+item+`, "amount": 5}, `+item+`, "amount": null}]}`), &batch))
 	for i, want := range []bool{false, true} {
 		if why := convert.WhyInvalid(batch.Items[i], errors.New("it was read")); strings.Contains(why.Error(), "amount is null") != want {
 			t.Errorf("item %d of a stream: %v", i, why)

@@ -36,7 +36,7 @@ import { Pacer } from "./pacer.js";
 import { requireNewFields, usesNewFields } from "./protocol.js";
 import { Router } from "./router.js";
 import { onAbort } from "./signals.js";
-import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
+import { fieldsOf, refuseNulls, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
 
 /** How many suspensions and other stops may be in flight beyond `maxInFlight`. */
 const stopsBeyondBusy = 10_000;
@@ -227,6 +227,7 @@ export class Homeward {
   ): AsyncGenerator<ReadFeedResponse> {
     this.requireOpen(signal);
     requireKnownFields(ReadFeedRequestSchema, request);
+    refuseNulls(ReadFeedRequestSchema, request);
     const stop = new AbortController();
     const unlisten = [
       onAbort(signal, () => stop.abort(stopped("canceled"))),
@@ -280,6 +281,7 @@ export class Homeward {
     }
     this.requireOpen(signal);
     if (key !== undefined) requireExact(method.input, init, key.kind ?? RecordKind.BET);
+    else refuseNulls(method.input, init);
     const request = itemOf(method, init) ?? snapshot(method.input, init);
     const mayBeHalfMade =
       isMessage(request, HaltRequestSchema) || (isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1);

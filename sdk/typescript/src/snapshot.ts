@@ -48,6 +48,11 @@ export function requireExact(schema: DescMessage, init: object, kind?: number): 
   }
 }
 
+/** Encoding would take a null for a field that was left out, and a read would lose its bound or its cursor. A node refuses one too. */
+export function refuseNulls(schema: DescMessage, init: object): void {
+  for (const field of schema.fields) if (Reflect.get(init, field.localName) === null) requireExactValue(field, null);
+}
+
 /** It lets in what protobuf adds to a message, and what a `Key` of this kind has beyond its request's fields. */
 export function requireKnownFields(schema: DescMessage, init: object, kind?: number): void {
   for (const name of Object.keys(init)) {

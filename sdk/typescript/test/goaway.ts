@@ -8,6 +8,7 @@ import { type TestContext, test } from "node:test";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 import { Homeward, InDoubtError, Side } from "@kestrel-odds/homeward";
 import { BetService } from "@kestrel-odds/homeward/v1/bet";
+import { MarketService } from "@kestrel-odds/homeward/v1/market";
 
 const key = { market: "north.final", account: "ana", requestId: "b1" };
 
@@ -95,6 +96,15 @@ test("every kind of field takes only its own kind of value", async (t) => {
   const resolve = (more: object) => homeward.resolveBet({ ...key, ...more }, soon);
   for (const more of [{ Kind: 7 }, { kind: null }, { amount: 5n }]) await assert.rejects(resolve(more), { failure: "invalid" });
   await assert.rejects(resolve({ ref: "slip-7" }), InDoubtError);
+});
+
+test("a null is not taken for a field that was left out of a read", async (t) => {
+  const { homeward } = await startNode(t, () => {});
+  const soon = { patienceMs: 50 };
+  const nulls: object = { after: null };
+  const refused = { failure: "invalid", message: /is null/ };
+  await assert.rejects(homeward.read(MarketService.method.readMarket, { market: key.market, ...nulls }, soon), refused);
+  await assert.rejects(homeward.readFeed(nulls, soon).next(), refused);
 });
 
 test("a feed whose cursor is misspelt does not start again from its beginning", async (t) => {
