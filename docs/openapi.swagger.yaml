@@ -3233,8 +3233,8 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/Restriction'
-        description: 'The exclusions and freezes in force, oldest first. Empty if
-          the only one is from before protocol 13: version ends that.'
+        description: 'The exclusions and freezes in force, oldest first and freezes
+          last. Empty if the only one is from before protocol 13: version ends that.'
       limits:
         type: array
         items:

@@ -193,6 +193,9 @@ func newAccountChange(f *requestFlags, status client.AccountStatus, short string
 			return fmt.Errorf("a reopen needs --account-version, or it could end an exclusion that you have not seen: give the version "+
 				"that homeward account read %s shows for the one to end, or for a repeat the one that the first attempt named", change.Account)
 		}
+		if err := checkUntil(ctx, c, change); err != nil {
+			return err
+		}
 		receipt, err := c.SetAccountStatus(ctx, change)
 		if err != nil {
 			return explainChangeInDoubt(err, change.RequestID)
@@ -201,9 +204,25 @@ func newAccountChange(f *requestFlags, status client.AccountStatus, short string
 		if receipt.Reason == pb.Reason_REASON_ACCOUNT_FROZEN && status == client.AccountOpen {
 			return f.printAcceptedEntry(w, receipt, fmt.Sprintf("that exclusion cannot be ended yet: homeward account read %s shows when it can", change.Account))
 		}
-		return f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s did not change: homeward account read %[1]s shows its status", change.Account))
+		err = f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s did not change: homeward account read %[1]s shows its status", change.Account))
+		if err == nil && receipt.Status == client.AccountOpen && receipt.Debt > 0 {
+			return fmt.Errorf("%s has no exclusion or freeze now, but it owes %d, and stays frozen until that is paid", change.Account, receipt.Debt)
+		}
+		return err
 	})
 	return cmd
+}
+
+// checkUntil refuses an end that has passed, and so would protect nobody, unless the command only repeats an earlier one.
+func checkUntil(ctx context.Context, c *client.Client, change client.AccountChange) error {
+	if change.Until.IsZero() || change.Until.After(time.Now()) {
+		return nil
+	}
+	_, err := c.GetEntry(ctx, change.Key())
+	if errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("--until %s has passed, so nothing was sent: give a later time, or leave it out", change.Until.Format(time.RFC3339))
+	}
+	return err
 }
 
 func newAccountResolve(f *requestFlags) *cobra.Command {

@@ -858,7 +858,7 @@ type ReadAccountResponse struct {
 	Debt int64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
 	// It has had a deposit, and so can be paid. A name may have a statement before that: it may have been excluded, or misspelt in a withdrawal.
 	Opened bool `protobuf:"varint,11,opt,name=opened,proto3" json:"opened,omitempty"`
-	// The exclusions and freezes in force, oldest first. Empty if the only one is from before protocol 13: version ends that.
+	// The exclusions and freezes in force, oldest first and freezes last. Empty if the only one is from before protocol 13: version ends that.
 	Restrictions []*Restriction `protobuf:"bytes,12,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// The limits in force, by kind and then period.
 	Limits        []*Limit `protobuf:"bytes,13,rep,name=limits,proto3" json:"limits,omitempty"`

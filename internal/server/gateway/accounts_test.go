@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/codec"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
@@ -66,5 +68,22 @@ func TestAnEntryShowsADebtAndNoNegativeBalance(t *testing.T) {
 	e := convert.EncodeEntry(&schema.Record{Key: key, Amount: 5, Balance: -7})
 	if e.Balance != 0 || e.Debt != 7 || e.Kind != pb.EntryKind_ENTRY_KIND_CREDIT || e.RecordKind != pb.RecordKind_RECORD_KIND_PAYOUT {
 		t.Errorf("got %v", e)
+	}
+}
+
+func TestOnlyComplianceGivesAnExclusionAnEnd(t *testing.T) {
+	h := start(t, accept)
+	h.raiseProtocol()
+	const exclusion = `{` + entryKeyJSON + `,"status":"ACCOUNT_STATUS_EXCLUDED"`
+	for _, r := range []role{roleFunds, roleCompliance} {
+		bearer := "Bearer " + h.createToken(string(r), r)
+		for _, until := range []string{"", `,"until":"9999-01-01T00:00:00Z"`} {
+			answer := h.do(http.DefaultClient, "POST", homewardv1connect.AccountServiceSetAccountStatusProcedure, exclusion+until+"}", "Authorization", bearer)
+			if denied := r == roleFunds && until != ""; denied {
+				wantError(t, answer, "permission_denied", "compliance")
+			} else if answer.StatusCode != http.StatusOK {
+				t.Errorf("the role %s got %s", r, answer.body)
+			}
+		}
 	}
 }

@@ -64,7 +64,7 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 var (
 	noToken       = failure{code: connect.CodeUnauthenticated, detail: `no bearer token: send the header "Authorization: Bearer TOKEN"`}
 	wrongToken    = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
-	latelyRevoked = undecided(connect.CodeUnavailable, "this cluster does not accept that token, which may have been revoked after an earlier attempt: resolve this with another token", time.Second)
+	latelyRevoked = undecided(connect.CodeUnavailable, "this cluster does not accept that token, which may have been revoked after a part of this call, or an earlier attempt: resolve this with another token", time.Second)
 	// A node that has just started may be on an old disk, whose registry lacks new tokens and still has revoked ones.
 	// One that has long been out of touch knows no better.
 	registryStale = undecided(connect.CodeUnavailable, "this node has just started or has been out of touch for a minute, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)

@@ -33,6 +33,7 @@ type exchange struct {
 	streaming  bool // Each message is sent when it is flushed, not when the handler returns.
 	status     int  // From WriteHeader, until it is passed on.
 	started    bool // The status has been passed on.
+	wrote      bool // It has submitted a write, so it can no longer say that it recorded nothing.
 	answer     []byte
 	answerCost int64
 	sendErr    error

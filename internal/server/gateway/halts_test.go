@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -96,4 +97,19 @@ func TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard(t *testing.T) {
 		wantError(t, h.post("MarketService/Halt", `{"halt": "`+id+`"}`), code, "")
 	}
 	wantJSON(t, h.post("MarketService/Halt", `{"halt": "new"}`), `{}`)
+}
+
+func TestAHaltOrAResumeThatHasBegunIsNeverDenied(t *testing.T) {
+	for _, method := range []string{"MarketService/Halt", "MarketService/Resume"} {
+		var h *harness
+		var once sync.Once
+		h = start(t, func(r *schema.Request) *call.Answer {
+			if r.Op.Writes() {
+				once.Do(func() { h.revokeToken(initName) })
+			}
+			return accept(r)
+		})
+		h.createToken("heir", roleAdmin)
+		wantError(t, h.post(method, `{"halt": "h"}`), "unavailable", "revoked")
+	}
 }

@@ -192,3 +192,21 @@ payout,M,W,right,1000,
 	b.awaitBalance(winner, 1000)
 	b.command(succeeds, "books check")
 }
+
+func TestACommandDoesNotPassForASafeguardThatItHasNotMade(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.create("north.final")
+	b.accept(client.Deposit{Account: "north.bo", RequestID: "d", Amount: 500}, client.Deposit{Account: "north.ana", RequestID: "d", Amount: 1})
+	b.accept(bet("north.final", "north.bo", "b", 500))
+	b.accept(client.Payout{Market: "north.final", Account: "north.ana", RequestID: "wrong", Amount: 500})
+	b.command(succeeds, "account withdraw north.ana 501 --request-id bank")
+	b.accept(client.Reversal{Market: "north.final", Account: "north.ana", RequestID: "wrong", PayoutRequestID: "wrong"})
+	b.command(fails, "account reopen north.ana --account-version 1", "owes 500", "stays frozen")
+
+	b.command(fails, "account exclude north.bo --until 2020-01-01 --request-id late", "has passed")
+	if a := b.account("north.bo"); a.Status != client.AccountOpen {
+		t.Errorf("a command that refused has left %v", a)
+	}
+	b.accept(client.AccountChange{Account: "north.bo", RequestID: "then", Status: client.AccountExcluded, Until: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)})
+	b.command(succeeds, "account exclude north.bo --until 2020-01-01 --request-id then")
+}
