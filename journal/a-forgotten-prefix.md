@@ -2,7 +2,7 @@
 
 **Stands.** The first deposit ends plain bets in the whole cluster, unless `plain_accounts` is `"always"`.
 What settled it: `ana`, sent for `north.ana`, had a bet of a million pounds accepted with no money.
-Its price: a cluster's first deposit waits for a change to the registry, and one that mixes the kinds must say so.
+Its price: the answer to a cluster's first deposit waits for a change to the registry, and one that mixes the kinds must say so.
 
 ## Options
 Only the last was built.
@@ -17,7 +17,7 @@ Only the last was built.
 | **Record the first deposit in the registry** | Chosen. The registry is durable, is gossiped, and comes with every vote |
 
 ## What is left
-- The deposit waits until the nodes that its own node hears have the registry, and for at most a second. An owner that is cut off from that node hears through the others, a beat or two later.
+- The answer to an accepted deposit waits until the nodes that its own node hears have the registry, and for at most a second. An owner that is cut off from that node hears through the others, a beat or two later.
 - A registry with this note needs protocol 14. Money that is already there, after an upgrade or a restore, is recorded by the first node that applies it.
 - A test deposit in a cluster of plain accounts ends its bets, until the setting is given. Only the role `funds` can make one.
 

@@ -24,8 +24,6 @@ type Slab struct {
 	data   []byte   // The requests, end to end.
 	starts []uint32 // Where each begins.
 	stubs  []stub   // Empty if the calls wait at another replica.
-
-	hasDeposit bool
 }
 
 // stub is the part of a call that stays at the node where it waits, when its request is passed on.
@@ -57,21 +55,16 @@ func NewSlab(label Label, calls int) *Slab {
 // Len returns the number of calls.
 func (s *Slab) Len() int { return len(s.starts) }
 
-// HasDeposit reports whether Add was given a deposit.
-func (s *Slab) HasDeposit() bool { return s.hasDeposit }
-
 // Add appends a call that is to be answered from this slab.
 func (s *Slab) Add(c *Call) {
 	s.AddRequest(&c.Request)
 	s.stubs = append(s.stubs, stub{c.Ticket, c.Progress})
-	s.hasDeposit = s.hasDeposit || c.Request.Op == schema.Deposit
 }
 
 // AddRelayed is Add for the bytes of a valid request.
 func (s *Slab) AddRelayed(request []byte, t Ticket) {
 	s.AddEncoded(request)
 	s.stubs = append(s.stubs, stub{Ticket: t})
-	s.hasDeposit = s.hasDeposit || schema.OpOf(request) == schema.Deposit
 }
 
 // AddRequest appends a request whose call waits elsewhere. A slab takes either those or calls, and never both.

@@ -107,16 +107,3 @@ func TestARefAndItsStringsOutlastTheGrowthOfTheirSlab(t *testing.T) {
 		t.Errorf("before, it read %+v, and after, %+v", early, late)
 	}
 }
-
-func TestASlabRemembersADeposit(t *testing.T) {
-	bet := betCall(1)
-	deposit := Call{Request: schema.Request{Op: schema.Deposit, Key: schema.Key{Account: "north.ana", RequestID: "d", Tagged: schema.KindCashier}, Amount: 1}}
-	for _, first := range []*Call{&bet, &deposit} {
-		var s Slab
-		s.Add(first)
-		s.Add(&bet)
-		if s.HasDeposit() != (first == &deposit) {
-			t.Errorf("after %+v, it has a deposit: %t", first.Request, s.HasDeposit())
-		}
-	}
-}

@@ -55,6 +55,13 @@ func (c *Command) Found() (*Plan, error) {
 		if err := c.requireNamed(cluster.Founding.Nodes); err != nil {
 			return nil, nil, err
 		}
+		var files []registry.Safeguards
+		for _, a := range c.stopped {
+			if a.node.Site().IsRegion() {
+				files = append(files, a.Cluster.Safeguards)
+			}
+		}
+		cluster.Safeguards = registry.Strictest(files...)
 		return Found(cluster, c.signers(), c.Occasion), nil, nil
 	})
 }

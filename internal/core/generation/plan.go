@@ -50,6 +50,8 @@ type Summary struct {
 	Through, Newest schema.Micros `json:",omitzero"`
 	// Bare counts the shards for which it is zero. Nothing is known of what those held, so Through does not speak for them.
 	Bare int `json:",omitzero"`
+	// Safeguards are those of its first registry. They are here so that every backup and store has them.
+	Safeguards registry.Safeguards `json:",omitzero"`
 }
 
 // Kind says how a generation began. The words are stored.
@@ -89,6 +91,7 @@ type Cluster struct {
 	ID              string
 	ShardsPerRegion int
 	Founding        placement.Layout
+	Safeguards      registry.Safeguards // Those that a founded or a restored ledger begins with.
 }
 
 // Occasion says when a generation is begun, by whom, and with what first token.
@@ -129,6 +132,9 @@ func Found(c Cluster, signers []Signer, o Occasion) *Plan {
 func FoundUnder(version protocol.Version, c Cluster, signers []Signer, o Occasion) *Plan {
 	p := newPlan(KindFounded, registry.Founding(c.ID, c.Founding.Nodes), o)
 	p.Signers, p.Registry.Protocol = signers, version
+	if version >= registry.SafeguardsSince {
+		p.Registry.Safeguards = registry.Strictest(c.Safeguards)
+	}
 	return p.seal()
 }
 
@@ -136,7 +142,7 @@ func FoundUnder(version protocol.Version, c Cluster, signers []Signer, o Occasio
 // a backup's logs. Only Shard, End and Through need be set in ends. earlier is the backup's generation, after its ancestors.
 func Restore(c Cluster, ends []ShardPlan, earlier []Summary, note string, o Occasion) *Plan {
 	p := newPlan(KindRestored, registry.Founding(c.ID, c.Founding.Nodes), o)
-	p.Note = note
+	p.Note, p.Registry.Safeguards = note, c.Safeguards
 	for _, n := range c.Founding.Nodes {
 		p.Signers = append(p.Signers, Signer{Node: n})
 	}
@@ -178,6 +184,7 @@ func (p *Plan) seal() *Plan {
 			p.Bare++
 		}
 	}
+	p.Safeguards = p.Registry.Safeguards
 	p.Generation = hashOf(mustMarshal(p))
 	p.Registry.Generation = p.Generation
 	if p.Epoch != 0 {

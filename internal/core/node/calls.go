@@ -33,8 +33,6 @@ func (n *Node) route(slab *call.Slab, arrivedAt lease.Instant) {
 	case slab.Reach == call.TellOwner:
 		tellOwner(n, to, slab)
 	case n.refuseIfAbsent(slab):
-	case n.deposits.mustDelay(slab):
-		n.deposits.delay(slab, arrivedAt)
 	case to == 0:
 		refuseAll(n, slab, route.Why)
 	case to == n.cfg.Self:
@@ -99,7 +97,7 @@ func (n *Node) reply(r *call.Reply) {
 	default:
 		if isNotice {
 			n.out.SetAside = append(n.out.SetAside, r.Pass)
-		} else {
+		} else if !n.deposits.withhold(r) {
 			n.out.Replies = append(n.out.Replies, *r)
 		}
 	}

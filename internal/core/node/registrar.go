@@ -151,6 +151,8 @@ func (g *registrar) adopt(r *registry.Registry) {
 
 func (g *registrar) protocolInForce() protocol.Version { return g.newest.InForce() }
 
+func (g *registrar) safeguards() registry.Safeguards { return g.newest.SafeguardsFor(g.cfg.Safeguards) }
+
 // savePause follows a save that met ErrSaveLater.
 const savePause = 100 * time.Millisecond
 

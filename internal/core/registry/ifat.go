@@ -31,7 +31,7 @@ func MovedOnTo(refusal string) *uint64 {
 
 // OutdatesAttempts reports whether a change is about a node, a shard or a region. Even a note may be.
 func (c Change) OutdatesAttempts() bool {
-	return c.Node.ID != 0 || c.Shard != 0 || c.Kind == RegionEmptied || c.Kind == RegionReturned
+	return c.Node.ID != 0 && c.Kind != SafeguardsAsked || c.Shard != 0 || c.Kind == RegionEmptied || c.Kind == RegionReturned
 }
 
 // CheckIfAt is the part of Check that must be made against a registry that has been recorded, and not one from With.

@@ -44,8 +44,8 @@ type Config struct {
 	Protocol func() protocol.Version
 	// FundedOnly reports whether the cluster takes no bet from a plain account. Nil means that it takes them.
 	FundedOnly func() bool
-	// CoolingOff is how long the rise of an account's limit waits. Zero means ledger.DefaultCoolingOff.
-	CoolingOff time.Duration
+	// CoolingOff returns how long the rise of an account's limit waits. Nil means ledger.DefaultCoolingOff.
+	CoolingOff func() time.Duration
 	// Gathering, if set, reports whether new requests should wait to be forwarded with others in a later turn.
 	Gathering func() bool
 	// Ownerless, if set, reports whether the node knows of no owner of a shard.

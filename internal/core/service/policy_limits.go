@@ -20,7 +20,11 @@ var (
 )
 
 func (sv *Service) safeguards() ledger.Safeguards {
-	return ledger.Safeguards{CoolingOff: sv.cfg.CoolingOff, ExcludedMayDeposit: before(sv, limitsSince), Before15: before(sv, 15)}
+	s := ledger.Safeguards{ExcludedMayDeposit: before(sv, limitsSince), Before15: before(sv, 15)}
+	if sv.cfg.CoolingOff != nil {
+		s.CoolingOff = sv.cfg.CoolingOff()
+	}
+	return s
 }
 
 // before reports whether a protocol has yet to come into force, as far as this node knows.

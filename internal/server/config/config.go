@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 // What a new cluster gets unless its operator chooses otherwise.
@@ -53,11 +54,7 @@ type Config struct {
 	Archive   Archive
 	KeepLocal string // As the operator wrote it. See Keeps.
 
-	// KeepsPlain gains that plain accounts can bet beside funded ones. It is off because a client that forgets a funded account's
-	// prefix would then bet with no money. Turn it on while customers move from a wallet of your own (journal/a-forgotten-prefix.md).
-	KeepsPlain bool
-	// CoolingOff is how long the rise of an account's limit waits. Zero means ledger.DefaultCoolingOff.
-	CoolingOff time.Duration
+	Safeguards registry.Safeguards // Those that the file asks for.
 
 	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
 	// Nodes says where the nodes are. Which of them are members is up to the registry.

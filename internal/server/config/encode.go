@@ -63,15 +63,15 @@ volume_bytes = {{value (size .VolumeBytes)}}
 # How long a volume stays on the nodes' disks, once both regions have a store.
 keep_local = {{value .KeepLocal}}
 {{- end}}
-{{- if .KeepsPlain}}
+{{- with .Safeguards.PlainAccounts}}
 
-# Plain accounts bet on trust even after the first deposit into a funded one.
-plain_accounts = "always"
+# For how long plain accounts may bet on trust.
+plain_accounts = "{{.}}"
 {{- end}}
-{{- if .CoolingOff}}
+{{- with .Safeguards.CoolingOff}}
 
 # How long the rise of an account's limit waits.
-cooling_off = {{value .CoolingOff.String}}
+cooling_off = {{value .String}}
 {{- end}}
 {{- if .Archive}}
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/api/input"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -90,8 +91,8 @@ func formatSize(n int64) string {
 
 // The values of plain_accounts.
 const (
-	PlainUntilFirstDeposit = "until-first-deposit"
-	PlainAlways            = "always"
+	PlainUntilFirstDeposit = string(registry.PlainUntilFirstDeposit)
+	PlainAlways            = string(registry.PlainAlways)
 )
 
 // SetPlainAccounts takes a value of plain_accounts. An empty one changes nothing.
@@ -99,7 +100,7 @@ func (c *Config) SetPlainAccounts(text string) error {
 	switch text {
 	case "":
 	case PlainUntilFirstDeposit, PlainAlways:
-		c.KeepsPlain = text == PlainAlways
+		c.Safeguards.PlainAccounts = registry.PlainAccounts(text)
 	default:
 		return fmt.Errorf("plain_accounts is %q: use %q or %q", text, PlainUntilFirstDeposit, PlainAlways)
 	}
@@ -117,6 +118,6 @@ func (c *Config) SetCoolingOff(text string) error {
 	if !ok || d < time.Second || d > longest {
 		return fmt.Errorf(`cooling_off is %q: use a time from a second to a year, such as "24h" or "7d"`, text)
 	}
-	c.CoolingOff = d
+	c.Safeguards.CoolingOff = d
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -30,12 +31,15 @@ func TestMoneyThatIsAlreadyThereEndsPlainBets(t *testing.T) {
 	o := oneOfEach
 	o.Binary = harness.Binary(t) // So that only the file says how long plain accounts may bet.
 	b := open(t, o)
-	b.Reconfigure(func(c *config.Config) { c.KeepsPlain = true })
+	b.Reconfigure(func(c *config.Config) { c.Safeguards.PlainAccounts = registry.PlainAlways })
+	harness.Await(t, "the ledger to take the setting", func() error {
+		return harness.Mentions(b.command(true, "actions"), string(registry.SafeguardsSet))
+	})
 	b.create("south.m")
 	b.accept(client.Deposit{Account: "north.ana", RequestID: "d", Amount: 1000})
 	b.accept(bet("south.m", "ana", "chosen", 10))
 
-	b.Reconfigure(func(c *config.Config) { c.KeepsPlain = false })
+	b.Reconfigure(func(c *config.Config) { c.Safeguards.PlainAccounts = registry.PlainUntilFirstDeposit })
 	harness.Await(t, "the money to be noticed", func() error {
 		return harness.Mentions(b.command(true, "actions"), "first deposit")
 	})
@@ -52,4 +56,16 @@ func TestTheAuditAllowsPlainBetsToBeRefusedAfterADeposit(t *testing.T) {
 	saved := filepath.Join(t.TempDir(), "load.history")
 	b.command(succeeds, "load --scale 0.001 --duration 1s --history "+saved)
 	b.command(succeeds, "audit "+saved)
+}
+
+func TestADepositThatWasNeverMadeEndsNoPlainBets(t *testing.T) {
+	o := oneOfEach
+	o.PlainAccounts = config.PlainUntilFirstDeposit
+	b := open(t, o)
+	b.create("south.m")
+	b.command(succeeds, "account resolve north.ana aborted")
+	b.want("ABORTED", client.Deposit{Account: "north.ana", RequestID: "aborted", Amount: 100})
+	b.accept(client.AccountChange{Account: "north.bo", RequestID: "self", Status: client.AccountExcluded})
+	b.want("ACCOUNT_FROZEN", client.Deposit{Account: "north.bo", RequestID: "rejected", Amount: 100})
+	b.accept(bet("south.m", "ana", "after", 10))
 }

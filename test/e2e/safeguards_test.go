@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// hasSafeguards fails unless a rise waits for so long, and a plain bet is accepted.
+func (c *cluster) hasSafeguards(coolingOff time.Duration) error {
+	sdk, err := client.New(c.rig.Cluster(), client.Options{Patience: harness.Patience})
+	must(c.t, err)
+	defer sdk.Close()
+	rise, err := sdk.SetAccountLimit(c.t.Context(), client.LimitChange{Account: "north.ana", Kind: client.DepositLimit, Period: client.Daily, Amount: 5000})
+	must(c.t, err)
+	bet, err := sdk.PlaceBet(c.t.Context(), client.Bet{Market: "north.safe", Account: "bo", Selection: 1, Side: client.Back, Price: 200, Stake: 1})
+	must(c.t, err)
+	waits := rise.Limit.AppliesAt.AsTime().Sub(rise.DecidedAt.AsTime())
+	return expect(waits == coolingOff && bet.Outcome == client.Accepted, "a rise waits for %v, and a plain bet got %v", waits, bet.Record)
+}
+
+func TestSafeguardsBelongToTheLedgerAndNotToAFile(t *testing.T) {
+	const week, twoDays = 7 * 24 * time.Hour, 48 * time.Hour
+	c := start(t, rig.Options{CoolingOff: week.String(), PlainAccounts: config.PlainAlways})
+	backups := map[time.Duration]string{week: filepath.Join(t.TempDir(), "founded"), twoDays: filepath.Join(t.TempDir(), "changed")}
+	c.operate("market create north.safe")
+	c.operate("account deposit north.ana 100 --request-id card")
+	c.operate("account limit north.ana deposit day 100")
+	c.operate("backup " + backups[week])
+
+	c.options.CoolingOff, c.options.PlainAccounts = "", ""
+	c.restart(func(c *config.Config) { c.Safeguards = registry.Safeguards{} })
+	must(t, c.hasSafeguards(week))
+	c.restart(func(c *config.Config) { c.Safeguards.CoolingOff = twoDays })
+	await(t, "the change that every file asks for", func() error { return c.hasSafeguards(twoDays) })
+	c.operate("backup " + backups[twoDays])
+
+	for want, folder := range backups {
+		restored := initCluster(t, 2)
+		succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, "Restored")
+		restored.options.PlainAccounts = ""
+		restored.launch()
+		t.Cleanup(restored.finish)
+		await(t, "the hold on funds to be ended", func() error {
+			_, err := harness.Homeward(t, "books", "resend", "--nothing", "--dir", restored.options.Dir)
+			return err
+		})
+		must(t, restored.hasSafeguards(want))
+	}
+}
