@@ -13,6 +13,13 @@ Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an accou
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| [A null in JSON lifted a limit](bugs/null-lifts-a-limit.md), or dropped an exclusion's end, a deadline or a version | Compare the liftings, and the exclusions with no `until`, with what your customers asked for |
+| [A restore or a failover changed `cooling_off` or `plain_accounts`](bugs/safeguards-are-only-in-a-file.md) | Compare every node's file, and the one from before any restore. A rise's `appliesAt` shows how long it waited |
+| [A halt was in force although it had been denied](bugs/a-denied-halt-is-in-force.md) | `homeward status` names every halt |
+| [A deposit that was aborted or rejected ended plain bets](bugs/a-deposit-that-was-never-made-ends-plain-bets.md) | `homeward actions` has a first deposit, and `books check` shows none. Set `plain_accounts = "always"` |
+| [A held stake passed for a debt](bugs/a-held-stake-passes-for-a-debt.md), so a request was rejected as frozen, or a deposit passed an exclusion or a limit | A statement has entries with a `debt`, which a refund then ends |
+| [The release of an older bet](bugs/a-release-makes-room-under-a-loss-limit.md) let bets past a loss limit | The limit's `used` went below zero with no payout, or a bet was accepted under a limit of 0 |
+| [A frozen customer's self-exclusion was rejected](bugs/a-frozen-customer-cannot-exclude-themselves.md), and their deposits went on | A statement has a rejected exclusion. Make it again |
 | A respelt copy of a file paid again, [after a salvage](bugs/a-salvage-lets-a-respelt-file-pay-twice.md) or [under a wrong total or batch](bugs/a-file-is-vouched-for-wrongly.md). A file [was mixed with its correction](bugs/a-file-and-its-correction-are-mixed.md) | Compare what each market or batch paid with the total that its maker intended |
 | [A line that said `declined` or `withdraw` was deposited](bugs/a-declined-line-is-deposited.md) | Look in the columns `kind` and `outcome` of the files that you have paid |
 | [A file](bugs/a-void-takes-back-a-running-files-payouts.md) or [a single payout](bugs/a-reversed-payout-is-called-accepted.md) was reported as paid although it had been reversed | Run the command again, and it says so |

@@ -54,6 +54,13 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+- [A null lifted a limit, or dropped an exclusion's end](null-lifts-a-limit.md)
+- [A restore or a failover changed the safeguards](safeguards-are-only-in-a-file.md)
+- [A halt that was denied stopped every market](a-denied-halt-is-in-force.md)
+- [A deposit that was never made ended all plain bets](a-deposit-that-was-never-made-ends-plain-bets.md)
+- [A held stake passed for a debt](a-held-stake-passes-for-a-debt.md)
+- [The release of an older bet made room under a loss limit](a-release-makes-room-under-a-loss-limit.md)
+- [A frozen customer could not exclude themselves](a-frozen-customer-cannot-exclude-themselves.md)
 - [An export dropped what it had no column for, and exited 0](an-export-drops-what-it-has-no-column-for.md)
 - [The first cursors of `export --from-now` pointed at the ledger's beginning](the-first-cursors-from-now-point-at-the-beginning.md)
 - [`books check` named causes that it did not know](books-check-names-the-wrong-cause.md)
@@ -240,6 +247,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A cut after a rise that had come due waited for a clock](a-cut-after-a-rise-waits-for-a-clock.md)
 - [A deposit beyond `max_accounts` stayed in doubt](a-deposit-beyond-max-accounts-stays-in-doubt.md)
 - [A file of deposits to new accounts needed a store](a-file-of-deposits-needs-a-store.md)
 - [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
@@ -482,6 +490,7 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [Two commands passed for what they had not done, and an old role gained a right](a-command-passes-for-a-safeguard.md)
 - [`books check` took money that was held up for money that was lost](books-check-takes-a-wait-for-a-loss.md)
 - [`books check` never ended with 512 shards, and was quadratic in debts](books-check-does-not-scale.md)
 - [In gRPC, one item with an unknown field ended its whole stream](an-unknown-field-ends-a-stream.md)

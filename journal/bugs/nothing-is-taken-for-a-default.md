@@ -21,4 +21,4 @@ An empty request id, `--halt`, `--out`, `--postgres`, `--schema` or `--after` is
 
 ## Cost
 
-A client that wrote null to release everything must leave the field out. Null still means absent in every other field, as protobuf has it.
+A client that wrote null to release everything must leave the field out. Null went on meaning absent in every other field, [which was a mistake](null-lifts-a-limit.md).
