@@ -32,7 +32,7 @@ A market that had not closed may have lost stakes from both logs. Its payouts st
 The seeded test's first failures were its own. After those it found only that an exclusion was rejected behind a freeze, which the ledger now accepts.
 
 ## What it cannot tell
-A file that lacks a reversal overdraws a market that had not closed, just as lost stakes do. The command names the market. A file that lacks a deposit may leave a debt that passes for a reversal's, if that was as large.
+A file that lacks a reversal overdraws a market that had not closed, just as lost stakes do, and the command can only name the market. If it had closed, [the hold stays](bugs/a-hold-ends-without-a-reversal.md). A file that lacks a deposit may leave a debt that passes for a reversal's, if that was as large.
 
 ## Decide again if
 Lines carry the time or the position of their first answer. Then limits could count them in their own period, and rises could be put back.

@@ -32,7 +32,8 @@ const (
 	isRebuilt // It has no field.
 	hasRefunds
 	isProvisional // Nor has this,
-	isResent      // or this.
+	isResent      // or this,
+	lacksReversal // or this.
 
 	knownExtras = 1<<iota - 1
 )
@@ -160,10 +161,10 @@ func (s *stored) readReversal(r *wire.Reader) {
 	}
 }
 
-func (s *stored) extras() uint8 {
-	return wire.Flag(s.Ref != "", hasRef) | wire.Flag(s.MarketVersion != 0, hasMarketVersion) |
-		wire.Flag(s.NotAfter != 0, hasNotAfter) | wire.Flag(s.statesTotal, hasTotal) | wire.Flag(s.Rebuilt, isRebuilt) |
-		wire.Flag(s.refunds != 0, hasRefunds) | wire.Flag(s.Provisional, isProvisional) | wire.Flag(s.Resent, isResent)
+func (s *stored) extras() uint16 {
+	return uint16(wire.Flag(s.lacksReversal, 1))*lacksReversal | uint16(wire.Flag(s.Ref != "", hasRef)|wire.Flag(s.MarketVersion != 0, hasMarketVersion)|
+		wire.Flag(s.NotAfter != 0, hasNotAfter)|wire.Flag(s.statesTotal, hasTotal)|wire.Flag(s.Rebuilt, isRebuilt)|
+		wire.Flag(s.refunds != 0, hasRefunds)|wire.Flag(s.Provisional, isProvisional)|wire.Flag(s.Resent, isResent))
 }
 
 func (s *stored) appendExtras(b []byte) []byte {
@@ -193,6 +194,7 @@ func (s *stored) appendExtras(b []byte) []byte {
 func (s *stored) readExtras(r *wire.Reader) {
 	flags := r.UintUpTo(knownExtras)
 	s.Rebuilt, s.Provisional, s.Resent = flags&isRebuilt != 0, flags&isProvisional != 0, flags&isResent != 0
+	s.lacksReversal = flags&lacksReversal != 0
 	if flags&hasRef != 0 {
 		s.Ref = schema.ReadID(r)
 	}

@@ -26,6 +26,8 @@ import (
 //
 // At any other time it passes nothing. Either way it is not rejected, since money has
 // changed hands under its key: an owner leaves it undecided instead. See WhyUnacceptable.
+//
+// If such a payout, or a rebuilt one, overdraws a market that has all its bets, then a reversal is still missing, and the hold must not end.
 
 // settlesAndHolds is the serial in the settlement that ends reconciling, from protocol 13 on.
 const settlesAndHolds = settlesAll - 1
@@ -36,63 +38,80 @@ func (f *Funds) OnHold() bool { return f.onHold }
 func (f *Funds) isAfterLoss() bool { return f.reconciling || f.onHold }
 
 // loss is what that rule must know of the time since the Opening. A second loss before the hold has ended is part of the first.
-// Only an owner's decisions depend on it, so a replica that lacks it applies the same records.
+// No record's effect depends on it, so a replica that lacks it applies the same records.
 type loss struct {
-	leaps     uint64           // Of the halts, with the Opening's. A market that has changed since is raised by at least as much.
-	takenBack map[string]int64 // By account: charges, and credits that reconciling has undone.
-	unsaved   bool             // See KeepLossOutOfCheckpoints.
+	leaps     uint64 // Of the halts, with the Opening's. A market that has changed since is raised by at least as much.
+	takenBack TakenBack
+	overpaid  map[escrowName]bool // Those that lack a reversal.
+	unsaved   bool                // See KeepLossOutOfCheckpoints.
 }
+
+type escrowName struct {
+	market string
+	funded bool
+}
+
+// forget is called when a loss begins, and when its hold ends.
+func (l *loss) forget() { *l = loss{unsaved: l.unsaved} }
 
 // beginLoss is called for each Opening.
 func (f *Funds) beginLoss() {
 	if !f.isAfterLoss() {
-		f.loss.leaps, f.loss.takenBack = f.halts.leaps, nil
+		f.loss.forget()
+		f.loss.leaps = f.halts.leaps
 	}
 }
 
 // KeepLossOutOfCheckpoints is for as long as a node of protocol 14 may be given one, since that could not read it.
 func (f *Funds) KeepLossOutOfCheckpoints(out bool) { f.loss.unsaved = out }
 
-// takenBackAfter adds an entry to such a sum.
-func takenBackAfter(sum int64, rec *schema.Record) int64 {
-	switch {
-	case rec.Tagged == schema.KindCharge, rec.UndoesCredit():
-		return sum + min(rec.Amount, mostUsed-sum)
-	case rec.Tagged == schema.KindChargeUndone:
-		return sum - min(rec.Amount, sum)
-	}
-	return sum
-}
-
-// noteTakenBack takes in a half that has just been applied.
-func (f *Funds) noteTakenBack(rec *schema.Record) {
-	if !f.isAfterLoss() {
-		return
-	}
-	if before := f.loss.takenBack[rec.Account]; takenBackAfter(before, rec) != before {
-		f.loss.set(rec.Account, takenBackAfter(before, rec))
+// noteDraw takes in an accepted release, payout or reversal.
+func (l *loss) noteDraw(rec *stored) {
+	if name := (escrowName{rec.Market, schema.Funded(rec.Account)}); rec.lacksReversal {
+		l.setOverpaid(name)
+	} else if rec.escrow >= 0 {
+		delete(l.overpaid, name)
 	}
 }
 
-func (l *loss) set(account string, takenBack int64) {
-	if l.takenBack == nil {
-		l.takenBack = map[string]int64{}
+func (l *loss) setOverpaid(name escrowName) {
+	if l.overpaid == nil {
+		l.overpaid = map[escrowName]bool{}
 	}
-	l.takenBack[strings.Clone(account)] = takenBack
+	l.overpaid[escrowName{strings.Clone(name.market), name.funded}] = true
+}
+
+// LacksReversal returns the first market for which the hold must go on, if there is one.
+func (f *Funds) LacksReversal() (market string) {
+	for name := range f.loss.overpaid {
+		if market == "" || name.market < market {
+			market = name.market
+		}
+	}
+	return market
 }
 
 func (l *loss) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(b, l.leaps), len(l.takenBack))
 	for _, account := range slices.Sorted(maps.Keys(l.takenBack)) {
-		b = wire.Uint(wire.Bytes(b, account), l.takenBack[account])
+		b = wire.Uint(wire.Uint(wire.Bytes(b, account), l.takenBack[account].charged), l.takenBack[account].undone)
 	}
-	return b
+	var names []string
+	for name := range l.overpaid {
+		names = append(names, string(wire.Bool(wire.Bytes(nil, name.market), name.funded)))
+	}
+	slices.Sort(names)
+	return append(wire.Uint(b, len(names)), strings.Join(names, "")...)
 }
 
 func (l *loss) read(r *wire.Reader) {
-	l.leaps, l.takenBack = r.Uint(), nil
+	l.forget()
+	l.leaps = r.Uint()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		l.set(r.String(), int64(r.UintUpTo(mostUsed)))
+		l.takenBack.set(r.String(), takings{int64(r.UintUpTo(mostUsed)), int64(r.UintUpTo(mostUsed))})
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		l.setOverpaid(escrowName{r.String(), r.Bool()})
 	}
 }
 
@@ -123,23 +142,25 @@ func (h Hold) excuseEntry(a *account, req *schema.Request, rec *schema.Record) {
 // follow it was lost with it, and so is among those. What is held counts, since no bet is accepted during the hold.
 func (h Hold) couldPay(a *account, req *schema.Request) bool {
 	takenBack, has := h.draft.ledger.Funds.loss.takenBack[req.Account], a.balance+a.held
-	fits := func() bool { return has >= req.Amount-takenBack }
+	fits := func() bool { return has >= req.Amount-takenBack.charged-takenBack.undone }
 	for n := h.draft.inFlight.Oldest(); !fits() && h.draft.inFlight.Len() > 0 && n <= h.draft.inFlight.Newest(); n++ {
 		if rec := h.draft.decode(*h.draft.inFlight.At(n)); rec.Account == req.Account { // Another replica may have answered its reversal already.
-			takenBack = takenBackAfter(takenBack, &rec.Record)
+			takenBack = takenBack.after(&rec.Record)
 		}
 	}
 	return fits()
 }
 
-// excuseDraw applies it to a release or a payout that has been judged as a new one.
-func (h Hold) excuseDraw(m *market, req *schema.Request, g grounds, rec *stored) {
+// judgeDraw applies it to a resent or a rebuilt request on a market, which has been judged as a new one.
+func (h Hold) judgeDraw(m *market, req *schema.Request, g grounds, rec *stored) {
 	if rec.Outcome == schema.Rejected && h.excuses(req) && (req.ToBeReversed || h.mayLackBets(m)) {
 		again := stored{Record: schema.Record{Resent: true}}
 		m.decide(req, h.draft.halts.over(req.Market), g, rec.DecidedAt, &again)
 		again.Resent = again.Outcome == schema.Accepted
 		*rec = again
 	}
+	overdraws := rec.Draws() && rec.Drawn() > 0 && rec.escrow < 0
+	rec.lacksReversal = overdraws && !h.mayLackBets(m) && !h.draft.safeguards.Before15
 }
 
 // mayLackBets is false of a market whose close survived, since all its bets are earlier in the same log.
@@ -161,7 +182,7 @@ func (h Hold) WhyUnacceptable(req *schema.Request, now schema.Micros) schema.Rea
 	m := h.draft.market(b)
 	g, _ := h.draft.grounds(b, req)
 	m.decide(req, h.draft.halts.over(req.Market), g, now, &rec)
-	if h.excuseDraw(m, req, g, &rec); rec.Reason == schema.UnknownBet && h.excuses(req) && h.mayLackBets(m) {
+	if h.judgeDraw(m, req, g, &rec); rec.Reason == schema.UnknownBet && h.excuses(req) && h.mayLackBets(m) {
 		return 0
 	}
 	return rec.Reason

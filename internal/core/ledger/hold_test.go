@@ -33,7 +33,9 @@ func TestAnOldEndOfReconcilingBeginsNoHold(t *testing.T) {
 func TestACheckpointKeepsWhatWasTakenBackUnlessAnOlderNodeMayReadIt(t *testing.T) {
 	saved, plain := newFunds(1, &halts{leaps: minLeap}), newFunds(1, &noHalts)
 	saved.beginGeneration(1)
-	saved.loss.set("north.ana", 7)
+	saved.loss.takenBack.set("north.ana", takings{7, 3})
+	saved.loss.setOverpaid(escrowName{"north.m", true})
+	saved.loss.setOverpaid(escrowName{"north.a", false})
 	loaded := newFunds(1, &noHalts)
 	if err := loaded.load([][]byte{saved.checkpoint()}); err != nil || !reflect.DeepEqual(loaded.loss, saved.loss) {
 		t.Errorf("got %+v and %v", loaded.loss, err)

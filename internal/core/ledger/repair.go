@@ -152,12 +152,20 @@ func (d *Draft) NeedsAnotherRepair(req *schema.Request) bool {
 func readEscrow(r *wire.Reader) int64 { return int64(r.Uint()) }
 
 func appendStanding(b []byte, s *schema.Standing) []byte {
-	return wire.Bool(wire.Bool(s.Flows.Append(b), s.HasStakes), s.Reconciled)
+	b = wire.Uint(wire.Bool(s.Flows.Append(b), s.HasStakes), wire.Flag(s.Reconciled, 1)|wire.Flag(s.LacksReversal != "", 2))
+	if s.LacksReversal != "" { // Never before protocol 15.
+		b = wire.Bytes(b, s.LacksReversal)
+	}
+	return b
 }
 
 func readStanding(r *wire.Reader) *schema.Standing {
 	s := new(schema.Standing)
 	s.Flows.Read(r)
-	s.HasStakes, s.Reconciled = r.Bool(), r.Bool()
+	s.HasStakes = r.Bool()
+	flags := r.UintUpTo(3)
+	if s.Reconciled = flags&1 != 0; flags&2 != 0 {
+		s.LacksReversal = strings.Clone(r.String())
+	}
 	return s
 }

@@ -15,6 +15,8 @@ type Standing struct {
 	HasStakes bool
 	// Reconciled means that it has seen every pair of flows agree. They may differ again, by new transfers.
 	Reconciled bool
+	// LacksReversal is a market of its own for which the hold must go on, if there is one. A gateway asks before it ends that.
+	LacksReversal string
 }
 
 // Undoes reports whether an entry takes back a debit, a credit or a charge.

@@ -234,12 +234,12 @@ func (r *Record) Deposited() int64 {
 }
 
 // LeavesCharged reports whether any debt that an entry leaves is all from charges, and so no sign that money was lost.
-// It takes the balance before the entry, and the answer for the entry before.
+// It takes the balance before the entry, and the answer for the entry before. After a loss, ledger.TakenBack may know better.
 func (r *Record) LeavesCharged(balance int64, charged bool) bool {
 	switch {
 	case r.Tagged == KindCharge:
 		return charged || balance >= 0
-	case r.Rebuilt && r.Tagged == KindDebit, r.UndoesCredit():
+	case r.Rebuilt && r.Tagged == KindDebit, r.UndoesCredit(), r.Resent && r.Op == Withdraw:
 		return false
 	}
 	return charged

@@ -153,7 +153,7 @@ func (r *reconciler) expectsStakes(req *schema.Request) bool {
 // standing answers another shard's Compare.
 func (sv *Service) standing(with topology.ShardID) *schema.Standing {
 	funds := &sv.ledger.Funds
-	return &schema.Standing{Flows: funds.Flows(with), HasStakes: sv.reconciler.wantsDraws(), Reconciled: !funds.Reconciling()}
+	return &schema.Standing{Flows: funds.Flows(with), HasStakes: sv.reconciler.wantsDraws(), Reconciled: !funds.Reconciling(), LacksReversal: funds.LacksReversal()}
 }
 
 func (r *reconciler) step() {

@@ -182,6 +182,9 @@ func (d *desk) resend(steps int) bool {
 		send(d.all(schema.PayOut, d.stands), resent),
 		send(d.all(schema.Withdraw, nil), resent),
 		func() {
+			for _, o := range d.owners {
+				o.want("the market that lacks a reversal", o.service.ledger.Funds.LacksReversal(), "")
+			}
 			for slices.ContainsFunc(d.owners[:], func(o *keptOwner) bool { return o.service.ledger.Funds.OnHold() }) {
 				d.reopen()
 				d.comeToRest()
@@ -221,6 +224,9 @@ func (d *desk) check() {
 		if a := d.ownerOf(&schema.Key{Market: name}).service.ledger.Funds.Account(name); a.Balance-a.Debt != want[name] {
 			d.Errorf("%s has %d and owes %d, want %d", name, a.Balance, a.Debt, want[name])
 		}
+	}
+	for _, o := range d.owners {
+		o.want("the debts that pass for lost money", o.service.ledger.Funds.CountDebtors(), 0)
 	}
 	d.audit()
 }

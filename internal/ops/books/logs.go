@@ -88,6 +88,7 @@ type replay struct {
 	serial   uint64           // Of the last money record.
 	// The open transfers that moved money: each one's serial by its hash, and the other way round.
 	serials, hashes map[uint64]uint64
+	takenBack       *ledger.TakenBack // Nil but from a loss to the end of its hold.
 }
 
 // balance is as an account's newest entry states it.
@@ -104,6 +105,11 @@ func newReplay() *replay {
 }
 
 func (r *replay) add(rec *schema.Record) {
+	if rec.Leap != 0 && r.takenBack == nil {
+		r.takenBack = new(ledger.TakenBack)
+	} else if rec.ResumesFunds() {
+		r.takenBack = nil
+	}
 	if !rec.MovesFunds() {
 		return
 	}
@@ -122,6 +128,9 @@ func (r *replay) setBalance(rec *schema.Record) {
 	name := xxh3.HashString128(rec.Account)
 	old := r.balances[name]
 	b := balance{rec.Balance, rec.LeavesCharged(old.amount, old.charged)}
+	if r.takenBack != nil && r.takenBack.Add(rec) {
+		b.charged = true
+	}
 	r.balances[name], r.Balances = b, r.Balances+b.amount-old.amount
 	if b.amount < 0 {
 		r.debtors[strings.Clone(rec.Account)] = b

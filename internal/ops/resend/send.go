@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
@@ -267,9 +269,17 @@ func whyNotAccepted(outcome pb.Outcome, reason pb.Reason) error {
 	return errors.New("a resolve has aborted it, which is final: give it a new request id")
 }
 
+// ownerWait outlasts a change of owner. Those are common just after a salvage, as its nodes are given up.
+const ownerWait = 15 * time.Second
+
 // haltsOfLosses leaves out those that a trader began.
 func (s *sender) haltsOfLosses(ctx context.Context) ([]*client.Halt, error) {
 	halts, unreachable, err := s.client.ListHalts(ctx)
+	for began := time.Now(); err == nil && len(unreachable) > 0 && time.Since(began) < ownerWait; {
+		if err = pause.For(ctx, 100*time.Millisecond); err == nil {
+			halts, unreachable, err = s.client.ListHalts(ctx)
+		}
+	}
 	if err == nil && len(unreachable) > 0 {
 		err = fmt.Errorf("shard %s could not be asked for its halts: see homeward status", unreachable[0])
 	}

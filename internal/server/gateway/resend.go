@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -79,17 +80,35 @@ func (s accountService) ResumeFunds(ctx context.Context, req *connect.Request[pb
 	if err != nil {
 		return nil, err
 	}
-	resume := func(id topology.ShardID) schema.Request { return schema.ResumeFundsRequest(id, generation) }
-	answers, err := marketService(s).submitChanges(ctx, each(topology.Shards(s.config.Shards), resume))
+	// Every shard is asked first, since the money that a market has overpaid is in the accounts of others.
+	standings, err := s.askEveryShard(ctx, func(id topology.ShardID) schema.Request { return schema.CompareRequest(id, id) })
 	if err != nil {
 		return nil, err
 	}
-	for i := range answers {
-		if err := failureOf(&answers[i]).err(); err != nil {
-			return nil, err
+	for _, a := range standings {
+		if market := a.Reading.Standing.LacksReversal; market != "" {
+			return nil, invalid(fmt.Errorf("funds stay on hold, since %s has lost no bet, and has paid out more than was staked: "+
+				"list the reversal of each wrong payout, or run homeward market resettle again", market))
 		}
 	}
+	_, err = s.askEveryShard(ctx, func(id topology.ShardID) schema.Request {
+		resume := schema.ResumeFundsRequest(id, generation)
+		resume.AskedBy = callerOf(ctx)
+		return resume
+	})
+	if err != nil {
+		return nil, err
+	}
 	return connect.NewResponse(new(pb.ResumeFundsResponse)), nil
+}
+
+// askEveryShard fails unless each one answers.
+func (s accountService) askEveryShard(ctx context.Context, request func(topology.ShardID) schema.Request) ([]call.Answer, error) {
+	answers, err := s.submit(ctx, each(topology.Shards(s.config.Shards), request)...)
+	for i := 0; i < len(answers) && err == nil; i++ {
+		err = failureOf(&answers[i]).err()
+	}
+	return answers, err
 }
 
 // generationOf returns the present generation, unless a call may be meant for another.

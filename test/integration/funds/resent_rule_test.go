@@ -95,6 +95,7 @@ func TestALostWithdrawalLeavesItsDebtAfterARebuiltBetAndNoMore(t *testing.T) {
 	if a := b.account(customer); a.Debt != 2000 {
 		t.Errorf("the account ends as %v", a)
 	}
+	b.command(succeeds, "books check", "a payout that was reversed")
 }
 
 func TestResendPutsBackAPayoutWhoseMarketsVoidWasRebuilt(t *testing.T) {
@@ -237,4 +238,31 @@ limit,,%[3]s,high,50,loss,day,
 	if strings.Count(out, "\nline ") > 1 {
 		t.Errorf("it names other lines too:\n%s", out)
 	}
+}
+
+// The right winner's payout is rebuilt beside the wrong one, which survived.
+func TestTheHoldStaysWhileAMarketWithAllItsBetsLacksAReversal(t *testing.T) {
+	b := openForSalvage(t)
+	market, wrong, right := b.nameIn("north/0"), b.nameIn("north/0"), b.nameIn("south/1")
+	b.create(market)
+	for _, account := range []string{wrong, right} {
+		b.accept(client.Deposit{Account: account, RequestID: "card", Amount: 1000})
+		b.accept(bet(market, account, "b", 1000))
+	}
+	b.accept(client.StatusChange{Market: market, RequestID: "end", Status: client.Closed})
+	b.accept(client.Payout{Market: market, Account: wrong, RequestID: "win", Amount: 2000})
+	b.beginLosing()
+	b.command(succeeds, "market reverse "+market+" "+wrong+" win")
+	b.accept(client.Payout{Market: market, Account: right, RequestID: "win", Amount: 2000})
+	b.salvageWithoutNorth()
+
+	b.command(fails, "books resend --nothing", market+" has lost no bet", "list the reversal")
+	b.Restart()
+	b.sdk = b.Client()
+	b.command(fails, "books resend --nothing", market+" has lost no bet")
+	b.create(right)
+	b.want("MARKET_SUSPENDED", bet(right, right, "on-another-shard", 1))
+	b.command(succeeds, b.resend(withReversals+"reversal,"+market+","+wrong+",win,,win\n"))
+	b.awaitBalance(wrong, 0)
+	b.command(succeeds, "books check")
 }
