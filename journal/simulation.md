@@ -414,12 +414,12 @@ Each search drew its seeds from the clock, in runs of 1,000. The last two builds
 | `afabfe13` | 8,335 | 17995835340230: [`status` blamed the links](bugs/status-blames-links-for-a-missing-address.md). Mended |
 | `47b414d5` | 5,000 | None |
 | `748914c9` | 4,000 | None |
-| `1d40bb76` | 6,000 | 17995859065235: [a shard came home 71 ms late](bugs/a-return-waits-for-another-shards-owner.md). Open |
-| `90fadcd9` | 80,407 | 17995871610401: [a replaced founder asked for a recovery](bugs/a-replaced-founder-asks-for-a-recovery.md). Open. And the three below |
+| `1d40bb76` | 6,000 | 17995859065235: [a shard came home 71 ms late](bugs/a-return-waits-for-another-shards-owner.md). Mended below |
+| `90fadcd9` | 80,407 | 17995871610401: [a replaced founder asked for a recovery](bugs/a-replaced-founder-asks-for-a-recovery.md). Mended below. And the three below |
 
 That is 103,742, and 86,407 of them had the final core. An earlier failure, 17995800001458, was [the referee's](bugs/an-operator-is-asked-for-too-soon.md).
 
-Three more failed at the very end. None is mended, and none has a known issue or a test yet.
+Three more failed at the very end. [All were mended later](#the-six-seeds-of-88e2db18).
 
 - **17995899930374, *disks hold only what was written*, is the checker's fault.** A disk goes back to before its replica existed, and then forward to a later copy. `diskview` kept what it had last seen of that shard's volumes, found no file changed, and so left the packed entries empty.
   A fresh look at the same disk has the entry's 44 bytes. `Look` should forget the volumes of a shard that the log no longer has.
@@ -439,3 +439,17 @@ After the core's last change, at `1d40bb76`, we planted only the 64 that name a 
 - Disks of an earlier release, and restores.
 - A salvage from a disk with rot that no peer can heal.
 - The exhaustive model found holes in elections that need several rare steps in a row. Some 70,000 seeds had passed over them.
+
+## The six seeds of `88e2db18`
+Each was traced on that commit, and all six pass there with these fixes and no others. The draw and the referee's rules are unchanged.
+
+| Seed | Cause |
+| --- | --- |
+| 17995903460667 | [`status` advised a salvage on one site](bugs/status-advises-a-salvage-on-one-site.md) |
+| 88200007053 | [`status` missed a generation that had gone](bugs/status-misses-a-generation-that-has-gone.md) |
+| 17995899930374 | [The referee did not read volumes again](bugs/the-referee-forgets-to-read-volumes.md) |
+| 17995871610401 | [An empty founder ignored the witness](bugs/a-replaced-founder-asks-for-a-recovery.md) |
+| 17995895710893 | [A swap counted as a setback](bugs/a-swap-counts-as-a-setback.md) |
+| 17995859065235 | [A lost append waited for a second probe](bugs/a-lost-append-waits-for-a-second-probe.md) |
+
+**A seed that passes proves little,** since a fix may deal it anew long before its failure. So compare the two `--verbose` runs, and confine the fix to the failing moment if they part earlier. Our first fix for the last seed was exposed in that way.

@@ -31,7 +31,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
-- [A replaced founder that comes back empty asks for a needless recovery](a-replaced-founder-asks-for-a-recovery.md)
 
 ## Limits
 These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-fault-model), and each page argues why.
@@ -417,6 +416,8 @@ These, and all below, are mended.
 - [A refused machine kept cutting off its replacement](two-machines-cut-each-other-off.md)
 - [An upgraded replica ignored a mend once it had chosen to keep its old index](an-upgraded-replica-ignores-a-mend.md)
 - [After a stall, sweeps overtook the bettors' retries and aborted their bets](sweeps-overtake-retries.md)
+- [An append that was known to be lost waited for a second probe](a-lost-append-waits-for-a-second-probe.md)
+- [An owner that left in a swap rested as if it had failed](a-swap-counts-as-a-setback.md)
 
 ## Security
 - [A rejected bet could block a market's files, or end their turn](a-bettor-blocks-a-markets-payout-file.md)
@@ -634,6 +635,9 @@ These, and all below, are mended.
 - [A reopen by prefix failed beside traders' merged suspensions](traders-merged-suspensions-fail-a-reopen.md)
 - [TypeScript's `readFeed` dropped a misspelt cursor](typescript-feed-drops-its-cursor.md)
 - [`status` blamed the links where a node only lacked an address](status-blames-links-for-a-missing-address.md)
+- [`status` advised `recover` for ever, beside a node that a lost generation had given up](status-misses-a-generation-that-has-gone.md)
+- [`status` advised a salvage that refused for want of a second site](status-advises-a-salvage-on-one-site.md)
+- [A replaced founder that comes back empty asks for a needless recovery](a-replaced-founder-asks-for-a-recovery.md)
 
 ## Checks
 - [`status` goes on advising a salvage, to the simulator's operator](status-advises-a-salvage-for-ever.md)
@@ -644,3 +648,5 @@ These, and all below, are mended.
 - [The referee missed a refused boot, and took a call for an operator as needless](an-operator-is-asked-for-too-soon.md)
 - [The upgrade tests failed when a revoked token's bet took two attempts](a-test-wants-a-denial-at-the-first-attempt.md)
 - [`audit` reported broken promises for a load that ran through the upgrade](audit-fails-an-old-history.md)
+- [A test that was expected to fail could fail in any way](a-mark-excuses-any-failure.md)
+- [The referee took a disk's packed entries for empty](the-referee-forgets-to-read-volumes.md)

@@ -1,6 +1,6 @@
 # A replaced founder that comes back empty asks for a needless recovery
 
-**Open.** The advice is wrong for about a lease. The shard then elects an owner by itself, and nothing is lost.
+**Mended.** The advice was wrong for about a lease. The shard then elected an owner by itself, and nothing was lost.
 
 ## How it showed
 `homeward sim --seed 17995871610401` fails at `90fadcd9` with *an operator is needed only without a safe majority*. Unlike [the last time](an-operator-is-asked-for-too-soon.md), the referee is right.
@@ -22,18 +22,19 @@ A replica holds such advice back if a peer has settled entries that it lacks, si
 - north-2 is not among the replicas that the empty disk knows of, and sends it no reports.
 
 ## Fix
-None yet. We tried neither of these.
+A witness now counts too. A change of members may be among the entries that it has trimmed, so a replica that lacks those cannot tell who votes. It leaves the advice to the replicas that have more, and the one with the longest log leaves it to nobody.
+That changes what a replica says, and no election. We tried neither of these.
 
 | Option | Doubt |
 | --- | --- |
 | Give no advice while a node calls that this one's registry lacks | A stray caller could then hide a recovery that is needed |
 | Have a report name its sender's last committed change of members | That is the cause, but it changes the protocol, and so the timing of every seed |
 
-The referee is as strict as before, so a search of fresh seeds can meet this again.
+A witness that has trimmed nothing still gives no sign. That needs a region to have been away ever since the first election.
 
 ## Test
-`TestAnEmptyFounderAsksForNoRecoveryIfOnlyTheWitnessKnowsOfItsSuccessor` is expected to fail. Its control, in which South has seen the swap, passes.
+`TestAnEmptyFounderAsksForNoRecoveryIfOnlyTheWitnessKnowsOfItsSuccessor`, and its control, in which South has seen the swap.
 In `TestARecoveryWithoutAReplacedFounderLosesNothing` an operator follows the advice, and the bet is kept.
 
 ## Cost
-None.
+A replica on an empty disk no longer names `recover` itself. Its peers and `status` do.

@@ -10,12 +10,12 @@ The faults end at 11.207 s. north/0 takes bets under south-1 from then on, and i
 Just after the faults end, south-1 finds its path to north-2 narrow. No shard returns over such a path, and the verdict lasts for 5 s.
 Time in which any shard of the node has no owner does not count, since the path may be clear only because a crowd is waiting: see `core/peers/congestion.go`: `judgeWidth`.
 
-Here south/0 does not serve until 16.230 s. Its first owner steps down at 12.5 s, since the witness takes none of its entries, and stands again 3.2 s later. We did not trace why the witness took none.
+Here south/0 does not serve until 16.230 s. Its first owner steps down at 12.5 s, since the witness takes none of its entries, and stands again 3.2 s later. That was [a bug of its own](a-lost-append-waits-for-a-second-probe.md), and with its fix the seed passes.
 Each wait is within the limit, and their sum is not.
 
 ## Fix
 None. Both rules are there to keep a crowd off a thin link, and a late return costs no bet. A change to either needs the whole matrix played again.
-The simulator's limit stays as it is, so a fresh seed can fail in this way.
+The simulator's limit stays as it is, so a fresh seed can fail in this way if something else leaves a shard without an owner for 5 s.
 
 ## Test
 `TestAShardReturnsSoonAfterAQueueWhileAnotherHadNoOwner` keeps the other shard without an owner by dropping its messages, and is expected to fail. `TestAShardReturnsSoonAfterAQueue` is the same story without that, and passes.

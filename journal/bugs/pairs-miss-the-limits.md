@@ -165,3 +165,10 @@ So 22 waiting bets were forwarded again in one frame, which took 6.5 s. Without 
 The first two each mend the timing that CI plays, but then `2+2+1/thin@north:south/wiped@witness-1` misses its `wait` in that timing. It does so in 3 of 32 timings without them, and in 4 with either.
 In the one that we traced, the wiped witness was not vouched for until the thin link had carried the owner's tail, at one entry a second, which took 19 s. To keep the remedy would have swapped one listed miss for another. Its code and test are in `442c8d95`.
 With the first remedy, each of the ten stalls that were left had a frame of 6 to 24 bets on the thin link within a few seconds of the fault. Most of those were relayed. Some came from a new owner that had never loaded that link.
+
+## What the marks hid
+A marked loop used to stop at its first miss. [Once every seed was played](a-mark-excuses-any-failure.md), two more misses showed.
+
+- `2+2+1/starved@north/dead@south` still stalls for over two minutes in seed 92, one of the 48 that no test played. `TestAStallOfAStarvedRegionEndsInEveryTiming` now shows that.
+- In `TestKeysInDoubtGetTheirTurnOnAThinLink`, the second seed broke *every call is answered within seconds*, which allows 5 s. We followed one such call. It waited out the line's 3 s, and then the replica's 2 s.
+  A relayed one may wait 2.5 s instead. That story now reports any call of over 5 s as a miss, and the referee stops it at 5.6 s. Everywhere else the limit is 5 s, as before. The line's patience should count towards the replica's.

@@ -253,12 +253,11 @@ func (o *outlook) allEmpty() bool {
 
 // knowsOfLaterVoters returns a peer that has committed a change of members which this replica
 // lacks, or zero. An empty disk, for one, knows only the first voters, and must not ask an operator to
-// recover without some of those. A witness reports how far it has trimmed instead, so it counts only if it is itself new to the shard.
+// recover without some of those. A witness reports how far it has trimmed instead, and such a change may be among those entries.
 func (o *outlook) knowsOfLaterVoters() topology.NodeID {
 	end := lease.LogEnd(o.log.end())
 	for _, p := range o.group.peers {
-		newSeat := !o.group.members.IsVoter(p.node) && slices.Contains(o.group.rank, p.node)
-		if (p.node.Site().IsRegion() || newSeat) && (o.group.answering(p) || o.group.polled(p)) && !end.Covers(lease.LogEnd(p.settled)) {
+		if (o.group.answering(p) || o.group.polled(p)) && !end.Covers(lease.LogEnd(p.settled)) {
 			return p.node
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -65,13 +64,7 @@ func TestAnEmptyFounderAsksForNoRecoveryIfARegionKnowsOfItsSuccessor(t *testing.
 }
 
 func TestAnEmptyFounderAsksForNoRecoveryIfOnlyTheWitnessKnowsOfItsSuccessor(t *testing.T) {
-	known := knownissue.Open(t, "a-replaced-founder-asks-for-a-recovery")
-	s := replacedFounderReturnsEmpty(t, true)
-	if advice := s.adviceToRecover(); advice != "" {
-		known.Miss(true, "the shard needed no operator, and yet north-1 said: %s", advice)
-	}
-	s.requireKept("south-1")
-	s.play("rest")
+	requireNoAdviceToRecover(replacedFounderReturnsEmpty(t, true))
 }
 
 func TestARecoveryWithoutAReplacedFounderLosesNothing(t *testing.T) {
