@@ -29,7 +29,9 @@ Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an accou
 | [Resent money passed a limit or an exclusion, or overdrew an account](bugs/resent-money-needs-no-loss.md), with no loss | An export's entries with `resent` set lie outside any hold |
 | [An earlier loss's file ended a later hold](bugs/an-old-file-ends-a-new-hold.md) | Only after two losses. Compare the second one's withdrawals and exclusions with your own records |
 | `books resend` [had a paid withdrawal or payout rejected](bugs/resend-has-true-lines-rejected.md), or [refused a corrected payout](bugs/a-rebuilt-payout-blocks-the-one-that-it-corrected.md) | It failed until you took the line out. The ledger lacks that customer's debt |
-| It [passed over an exclusion's end, and named no rise that it aborted](bugs/resend-passes-over-terms.md) | Run the file again with this build, which names both |
+| It [ended the hold although a market had paid both sides of a resettling](bugs/a-hold-ends-without-a-reversal.md) | `books check` names an escrow in debt, whose market had closed before the loss |
+| `books check` [took a reversal's debt for lost money](bugs/a-reversals-debt-passes-for-lost-money.md) | You wrote off a debt after a loss, and its statement has a reversal as large |
+| `books resend` [passed over an exclusion's end, and named no rise that it aborted](bugs/resend-passes-over-terms.md) | Run the file again with this build, which names both |
 
 ## Could harm a ledger, up to `f1015449`
 

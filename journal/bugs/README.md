@@ -138,6 +138,8 @@ These, and all below, are mended.
 - [Resent money passed every guard, with no loss](resent-money-needs-no-loss.md)
 - [An earlier loss's file ended a later loss's hold](an-old-file-ends-a-new-hold.md)
 - [`books resend` had a withdrawal or a payout that was paid rejected for good](resend-has-true-lines-rejected.md)
+- [The hold ended although a market had paid both sides of a resettling](a-hold-ends-without-a-reversal.md)
+- [After a loss, a reversal's debt passed for lost money](a-reversals-debt-passes-for-lost-money.md)
 - [`books resend` claimed lines that it had not put back](resend-passes-over-terms.md)
 - [A rebuilt payout blocked the lost one that it corrected](a-rebuilt-payout-blocks-the-one-that-it-corrected.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
