@@ -19,9 +19,7 @@ func (r *lossesRig) recordOf(key schema.Key) (found schema.Record) {
 
 // Only the market's log had the plain bet that came first.
 func TestARebuiltBetHasThePositionThatItWasAnsweredWith(t *testing.T) {
-	if knownissue.BeyondFaultModel(t, "a-rebuilt-record-is-not-the-original", `its position: got 3, want 4`) {
-		return
-	}
+	known := knownissue.Limit(t, "a-rebuilt-record-is-not-the-original")
 	r, sound := newLosingRig(t)
 	plain, bet := onSouth(fundedBet("plain", 5)), onSouth(fundedBet("answered", 7))
 	plain.Account = "bo"
@@ -30,7 +28,9 @@ func TestARebuiltBetHasThePositionThatItWasAnsweredWith(t *testing.T) {
 	r.cutSouthTo(sound)
 	r.comeToRest()
 	r.wantBalance(1000 - 50 - 7)
-	r.owners[1].want("its position", r.recordOf(bet.Key).Position, answered.Position)
+	if got := r.recordOf(bet.Key).Position; got != answered.Position {
+		known.Miss(got == answered.Position-1, "its position is %d, and was %d", got, answered.Position)
+	}
 }
 
 // withdrawBesideAStoppedShard asks for the whole balance that North's log shows, while South answers nothing.
@@ -49,13 +49,11 @@ func withdrawBesideAStoppedShard(r *lossesRig) schema.Outcome {
 }
 
 func TestFundsMoveBesideAStoppedShardThatLostNothing(t *testing.T) {
-	if knownissue.StillFails(t, "a-stopped-shard-holds-up-all-funds", `the withdrawal is undecided`) {
-		return
-	}
+	known := knownissue.Open(t, "a-stopped-shard-holds-up-all-funds")
 	r, _ := newLosingRig(t)
 	r.lose([2]int{})
 	if withdrawBesideAStoppedShard(r) == 0 {
-		t.Error("the withdrawal is undecided")
+		known.Miss(true, "the withdrawal is undecided")
 	}
 }
 

@@ -10,9 +10,7 @@ import (
 // A backlog is mostly such bets, and is worked off only if they are cheap.
 func TestAFundedBetThatIsAlreadyTooLateIsNotDebited(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "a-funded-backlog-is-not-worked-off", "was debited") {
-		return
-	}
+	known := knownissue.Open(t, "a-funded-backlog-is-not-worked-off")
 	r, bet := newFundsRig(t), fundedBet("late", 10)
 	bet.NotAfter = 1
 	if answer := r.call(bet); answer == "accepted" || answer == "waits" || answer == "undecided" {
@@ -22,6 +20,6 @@ func TestAFundedBetThatIsAlreadyTooLateIsNotDebited(t *testing.T) {
 	if _, _, presence, err := r.service.ledger.Find(bet.DebitRequest(r.service.stamp()).Key); err != nil {
 		t.Fatal(err)
 	} else if presence != ledger.Absent {
-		t.Error("a bet that could only be rejected was debited")
+		known.Miss(true, "a bet that could only be rejected was debited")
 	}
 }
