@@ -15,13 +15,27 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-// lastRelease speaks protocols 12 and 13.
-const lastRelease = "f10154495ab500665c9f3dbc07053897f789958b"
+const (
+	lastRelease     = "88e2db187e3abc1acb4fadc5dead8b80f299ddcd" // It speaks protocols 13 and 14,
+	beforeReversals = "f10154495ab500665c9f3dbc07053897f789958b" // and this one 12 and 13.
+)
 
 func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
-	older, newer := buildRelease(t, lastRelease), harness.Binary(t)
+	upgradeNodeByNode(t, lastRelease, 14)
+}
+
+func TestTheReleaseBeforeThatIsUpgradedNodeByNodeToo(t *testing.T) {
+	upgradeNodeByNode(t, beforeReversals, 13)
+}
+
+func upgradeNodeByNode(t *testing.T, release string, inForce protocol.Version) {
+	older, newer := buildRelease(t, release), harness.Binary(t)
 	north, south := "file://"+t.TempDir(), "file://"+t.TempDir()
-	c := startWith(t, older, rig.Options{VolumeBytes: "16KiB", KeepLocal: "0s", Archive: "north=" + north + ",south=" + south})
+	options := rig.Options{VolumeBytes: "16KiB", KeepLocal: "0s", Archive: "north=" + north + ",south=" + south}
+	if inForce >= 14 {
+		options.PlainAccounts = "always"
+	}
+	c := startWith(t, older, options)
 	c.funded = true
 	audited := c.keepBetting()
 	wallet := c.clientWith(c.operateWith(older, "token create wallet --role bets"))
@@ -37,15 +51,17 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	c.rebuild("north")
 	c.install(older)
 	c.rebuild("south")
-	harness.Must(t, c.hasInForce(protocol.Oldest))
+	harness.Must(t, c.hasInForce(inForce))
 
 	t.Log("Until the last node is upgraded, the way back is open.")
 	c.operate("node restart north-1")
 	c.install(newer)
-	// The cluster has both kinds of account, so the changelog has it say so. The older program refuses that setting.
+	// The cluster has both kinds of account, so the changelog has it say so. A program of protocol 13 refuses that setting.
 	olderConfig, err := os.ReadFile(c.configFile())
 	harness.Must(t, err)
-	harness.Must(t, os.WriteFile(c.configFile(), append([]byte("plain_accounts = \"always\"\n"), olderConfig...), 0o600))
+	if options.PlainAccounts == "" {
+		harness.Must(t, os.WriteFile(c.configFile(), append([]byte("plain_accounts = \"always\"\n"), olderConfig...), 0o600))
+	}
 	c.operate("node restart --all")
 	harness.Await(t, "the new protocol", func() error { return c.hasInForce(protocol.Newest) })
 
