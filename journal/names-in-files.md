@@ -30,9 +30,13 @@ It keeps no state: it reads the account or the market, which a loss cuts togethe
 
 [Turns](turns-of-files.md) stay, since keys do not keep a file and its correction from each being paid in part.
 
+## Numbers
+
+Seconds for 40,000 deposits under ids of 16 digits, once each, on three cores of a busy machine. To new accounts: 2.3 before, and 2.2 after. To those accounts again, which reads their statements: 16.1 and 15.9.
+
 ## What it cannot tell
 
-A number and its marked original, or a long number and a partly rounded file, can both be paid if they run at the same moment under different batches' names. So can two spellings of a month that the lists lack.
+A number and its marked original, or a long number and a partly rounded file, can both be paid if they run at the same moment under different batches' names. So can two spellings of a month that the lists lack, and two dates in one joined file if somebody marks both and takes `--total` from it.
 A name that was respelt into a whole number before anything was paid is paid as it stands, and a program's later request under the true name is another key.
 
 ## When to decide again

@@ -15,6 +15,7 @@ A second test then deposited `mei-2027` again as `mei-27`, and `1.234` again as 
 
 ## Test
 `TestAPaidLineIsRefusedAsAnotherLanguageSavesIt`, `TestAFileIsPaidOnlyUnderItsMakersTotal`, `TestAFileThatASpreadsheetHasSavedPaysNothingTwice` and `TestAMarketsUnlistedPayoutsMustBeVouchedForWhateverTheirNames`.
+The tests of spelling have since given way to `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved`, with [a new rule](../names-in-files.md).
 
 ## Cost
 Every script that pays from a file must give `--total`, and some must give `--others`.

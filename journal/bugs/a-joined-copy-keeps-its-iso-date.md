@@ -14,6 +14,7 @@ A file [needs its maker's total](../repeats-in-files.md), which a joined file ex
 
 ## Test
 `TestAJoinedCopyOfAPaidTimeIsRefusedAlthoughItKeepsItsDate`, and `TestAPaidLineIsRefusedUnderAnyValue` for the copy alone.
+The tests of spelling have since given way to `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved`, with [a new rule](../names-in-files.md).
 
 ## Cost
 A total that is taken from the joined file shows nothing.

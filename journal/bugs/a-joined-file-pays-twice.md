@@ -15,6 +15,7 @@ The file's own shape now decides, as [the decision](../repeats-in-files.md#two-l
 ## Test
 `TestAFileJoinedToItsReformattedCopyPaysNothing`, `TestOneRoundedLineBesideItsOriginalIsRefused` and `TestTimesAreToldApartWithOrWithoutAFractionOfASecond`.
 `TestANumberedBatchIsPaidInAnyOrderAndAfterAnyInterruption` guards the ordinary files.
+The tests of spelling have since given way to `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved`, with [a new rule](../names-in-files.md).
 
 ## Cost
 Two kinds of ordinary file need `--allow-lookalikes`. One pays an account equal amounts under `7.1` and `7.12`, has gaps between those ids, and is unsorted, has a second such pair, or has had only one of them paid.

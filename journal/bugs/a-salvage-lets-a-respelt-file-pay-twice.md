@@ -12,4 +12,4 @@ Only the batch's records tied the copy to its original. They were in another sha
 [Neither spelling may be in a file](../names-in-files.md), and batches keep no records. A run that lives through a loss now exits 1, since lines that it was told are paid may be gone.
 
 ## Test
-`TestNoMixOfCopiesPaysALineTwiceAcrossASalvage` and `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved`.
+`TestNoMixOfCopiesPaysALineTwiceAcrossASalvage`, `TestARunThatLivesThroughASalvageDoesNotSucceed` and `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved`.

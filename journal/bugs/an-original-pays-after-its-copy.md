@@ -13,6 +13,7 @@ Only a line's spelling could tie it to an earlier deposit, and `okt-1` is plain 
 
 ## Test
 `TestACopyInItsBatchPaysNothingTwiceWhateverItsSpellingAndOrder` and `TestAnOriginalOfPlainTextAndItsCopyThatRunAtOncePayOnce`.
+The tests of spelling have since given way to `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved`, with [a new rule](../names-in-files.md).
 
 ## Cost
 `account deposit --file` needs `--batch`, and the feed has one more record for every six lines.

@@ -49,7 +49,6 @@ type File struct {
 	byKind  map[string][]client.Request
 	lines   map[client.Key]int
 	amounts map[client.Key]int64
-	kinds   map[int]string // By line.
 	// reversed has the keys of the payouts that the file reverses.
 	reversed map[client.Key]bool
 }
@@ -68,7 +67,7 @@ func Read(from io.Reader, listed int) (*File, error) {
 	}
 	var last int
 	var names payments.Names
-	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, kinds: map[int]string{}, reversed: map[client.Key]bool{}}
+	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, reversed: map[client.Key]bool{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
 		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], fields[9], fields[10], fields[11]}
@@ -83,7 +82,6 @@ func Read(from io.Reader, listed int) (*File, error) {
 			return fmt.Errorf("it has the key of line %d, and only one of them can have been accepted", first)
 		}
 		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
-		f.kinds[line] = r.kind
 		if reversal, ok := request.(client.Reversal); ok {
 			f.reversed[payoutOf(reversal)] = true
 		}

@@ -21,8 +21,10 @@ func (r *row) readNames(names *payments.Names, line int) (err error) {
 // a file of payouts that waits for the halt to end has that turn, and only this command ends the halt.
 func (f *File) claim() payments.Claim {
 	claim := payments.Claim{Batch: "books resend"}
-	for key, line := range f.lines {
-		claim.Add(f.kinds[line], key, f.amounts[key])
+	for kind, requests := range f.byKind {
+		for _, request := range requests {
+			claim.Add(kind, request)
+		}
 	}
 	return claim
 }

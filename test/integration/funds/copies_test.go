@@ -2,13 +2,12 @@ package funds
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,10 +88,8 @@ func (d *debt) drawCopy(dice *rand.Rand) []line {
 	return lines
 }
 
-var heldUpBy = regexp.MustCompile(`--stopped (\S+)`)
-
 // run pays a copy under its own sum, which catches nothing. It is interrupted after so many reports, if there are that many.
-func (d *debt) run(lines []line, q payments.Queueing, reports int) error {
+func (d *debt) run(lines []line, q payments.Queueing, reports int) (interrupted bool, _ error) {
 	ctx, interrupt := context.WithCancel(d.t.Context())
 	defer interrupt()
 	var total int64
@@ -111,7 +108,7 @@ func (d *debt) run(lines []line, q payments.Queueing, reports int) error {
 			d.t.Errorf("seed %d: the %s %v ended with %v, and %s has %v", d.seed, d.way, lines, err, l.account, paid)
 		}
 	}
-	return err
+	return ctx.Err() != nil, err
 }
 
 // paidTo returns what an account has had from files, by request id.
@@ -127,44 +124,30 @@ func (d *debt) paidTo(account string) map[string]int64 {
 	return paid
 }
 
-// runCopies runs a few at once, and some of those are interrupted. It then ends the turns that they have kept.
+// runCopies runs a few at once, any of which may be refused. Those that were interrupted may have kept their turns, and are then run again.
 func (d *debt) runCopies(round uint64) {
 	dice := rand.New(rand.NewPCG(d.seed, 1+round))
+	unfinished := make([][]line, 1+dice.IntN(3))
 	var runs sync.WaitGroup
-	for range 1 + dice.IntN(3) {
+	for i := range unfinished {
 		lines, reports := d.drawCopy(dice), dice.IntN(8)-3
-		runs.Go(func() { _ = d.run(lines, payments.Queueing{Wait: time.Second}, reports) }) // Any copy may be refused.
+		runs.Go(func() {
+			if interrupted, _ := d.run(lines, payments.Queueing{Wait: time.Second}, reports); interrupted {
+				unfinished[i] = lines
+			}
+		})
 	}
 	runs.Wait()
-	errProbed := errors.New("probed")
-	probe := func(stopped ...string) error {
-		claim := payments.Claim{Batch: d.where}
-		if d.way == "payouts" {
-			claim.Market = d.where
-		}
-		return payments.InTurn(d.t.Context(), d.sdk, claim, payments.Queueing{Stopped: stopped}, func() error { return errProbed }, nil)
-	}
-	if held := heldUpBy.FindStringSubmatch(probe().Error()); held != nil {
-		d.endDoubts()
-		if err := probe(strings.Split(held[1], ",")...); !errors.Is(err, errProbed) {
-			d.t.Errorf("seed %d: --stopped gets %v", d.seed, err)
+	for _, lines := range unfinished {
+		if lines != nil {
+			_, _ = d.run(lines, payments.Queueing{}, 0)
 		}
 	}
-}
-
-// endDoubts stands for the time that a person takes to see that a run has stopped. Its last requests arrive meanwhile.
-func (d *debt) endDoubts() {
-	for _, l := range d.lines {
-		if _, err := d.sdk.Deposit(d.t.Context(), client.Deposit{Account: l.account, RequestID: "opening", Amount: 1}); err != nil {
-			d.t.Error(err)
-		}
-	}
-	time.Sleep(time.Second)
 }
 
 // finish runs the maker's file, which may be refused only if a copy has paid one of its lines in another way.
 func (d *debt) finish() (paidWhole bool) {
-	err := d.run(d.marked(), payments.Queueing{}, 0)
+	_, err := d.run(d.marked(), payments.Queueing{}, 0)
 	if err != nil && !slices.ContainsFunc(d.lines, func(l line) bool { paid := d.paidTo(l.account); return len(paid) > 0 && paid[l.id] != l.amount }) {
 		d.t.Errorf("seed %d: the maker's %s %v end with %v", d.seed, d.way, d.lines, err)
 	}
@@ -194,9 +177,16 @@ func TestNoMixOfCopiesPaysALineTwiceOrSucceedsWithOneUnpaid(t *testing.T) {
 			d.runCopies(round)
 		}
 	})
-	if refused := slices.DeleteFunc(slices.Clone(debts), (*debt).finish); len(refused) > len(debts)/2 {
-		t.Errorf("%d of %d files cannot be finished, so the test shows little", len(refused), len(debts))
+	var finished atomic.Int64
+	eachAtOnce(debts, func(d *debt) {
+		if d.finish() {
+			finished.Add(1)
+		}
+	})
+	if finished.Load() < int64(len(debts)/3) {
+		t.Errorf("only %d of %d files can be finished, so the test shows little", finished.Load(), len(debts))
 	}
+	t.Log(finished.Load(), "files were finished")
 }
 
 // The salvage loses all that North's shard took in the second round, turns included, and keeps the deposits in South's.

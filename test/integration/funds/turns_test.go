@@ -117,6 +117,24 @@ func (b *bank) whilePaying(market string, do func()) error {
 	})
 }
 
+func TestARunThatLivesThroughASalvageDoesNotSucceed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.stake("north.a")
+	b.AwaitEveryCopy()
+	b.Fault("kill", "south-1")
+	err := b.payer("deposits", "north.a")(t.Context(), []string{"card-1"}, payments.Queueing{}, func(p payments.Progress) {
+		if isAnswered := !p.Checking; isAnswered {
+			b.salvageWithoutNorth()
+		}
+	})
+	if lost := b.account("north.a").Balance == 0; !lost || !strings.Contains(fmt.Sprint(err), "may not all stand") {
+		t.Errorf("the file ended with %v, and the account as %v", err, b.account("north.a"))
+	}
+}
+
 func TestNoCommandReversesThePayoutsOfAFileThatIsRunning(t *testing.T) {
 	b := open(t, oneOfEach)
 	b.stake("north.a")
