@@ -1046,7 +1046,7 @@ paths:
   /homeward.v1.AccountService/ResumeFunds:
     post:
       summary: |-
-        ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
+        ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected, and deposits and withdrawals undecided.
         It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
       operationId: AccountService_ResumeFunds
       responses:

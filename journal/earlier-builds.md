@@ -31,6 +31,7 @@ Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an accou
 | `books resend` [had a paid withdrawal or payout rejected](bugs/resend-has-true-lines-rejected.md), or [refused a corrected payout](bugs/a-rebuilt-payout-blocks-the-one-that-it-corrected.md) | It failed until you took the line out. The ledger lacks that customer's debt |
 | It [ended the hold although a market had paid both sides of a resettling](bugs/a-hold-ends-without-a-reversal.md) | `books check` names an escrow in debt, whose market had closed before the loss |
 | `books check` [took a reversal's debt for lost money](bugs/a-reversals-debt-passes-for-lost-money.md) | You wrote off a debt after a loss, and its statement has a reversal as large |
+| During a hold, [a deposit passed a lost exclusion or limit](bugs/a-deposit-passes-a-lost-exclusion.md) | A statement has a new deposit between the loss and a resent exclusion or limit |
 | `books resend` [passed over an exclusion's end, and named no rise that it aborted](bugs/resend-passes-over-terms.md) | Run the file again with this build, which names both |
 
 ## Could harm a ledger, up to `f1015449`

@@ -16,7 +16,7 @@ func newBooksResend() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resend (FILE --lines N | --nothing) [--loss GENERATION]",
 		Short: "After a salvage or a restore, send again what was lost, and let money move",
-		Long: `After a salvage or a restore, nothing is staked or withdrawn until this has succeeded. It
+		Long: `After a salvage or a restore, funded money stays where it is until this has succeeded. It
 sends the file's requests in a safe order, and ends the halt and then the hold on funds.
 None that survived is made twice, and it is safe to run again. It needs the role admin.
 
@@ -62,7 +62,7 @@ Take --lines from whatever made the file. A count of the file itself proves noth
 		case report.Reconciling > 0:
 			return errors.New("nothing was sent, because the shards have yet to reconcile: see homeward status")
 		case len(report.Gaps)+len(report.Imbalances) > 0:
-			return errors.New("nothing was sent, because the books do not balance: see homeward books check")
+			return errors.New("nothing was sent, because the books are not known to balance: see homeward books check")
 		}
 		notes, err := file.Send(cmd.Context(), sdk, report.EveryShardOnHold())
 		w, but := cmd.OutOrStdout(), ""

@@ -77,8 +77,8 @@ Every other node must answer. If it is interrupted, run it again.`,
 const afterSalvage = `
 Generation %s has begun, halted. Its token is in %s.
 Give each client a new token, and check the ledger against your own records.
-If you have funded accounts, their money is on hold until you run homeward books resend
-with --loss %[1]s, which ends the halt too: see docs/after-a-loss.md. Otherwise:
+Funded accounts, even new ones, are on hold until you run homeward books resend with
+--loss %[1]s, which ends the halt too: see docs/after-a-loss.md. To end only the halt:
 
   homeward market reopen --all --halt %[3]s
 

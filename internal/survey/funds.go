@@ -41,7 +41,7 @@ func (e examination) fundsOnHold() []Trouble {
 	}
 	return []Trouble{{
 		Level:     Alarm,
-		Happened:  Answer{"Funds are on hold", "A salvage or a restore may have lost withdrawals and self-exclusions, so funded bets are rejected and withdrawals undecided."},
+		Happened:  Answer{"Funds are on hold", "A salvage or a restore may have lost withdrawals and self-exclusions, so funded bets are rejected, and deposits and withdrawals undecided."},
 		Do:        Answer{"Send again what was lost", "Run homeward books resend with --loss " + e.Generation.ID() + ", which ends the loss's halt too."},
 		Alert:     "HomewardFundsOnHold",
 		ofTrading: true,

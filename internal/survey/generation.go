@@ -53,7 +53,7 @@ func (g Generation) CheckLoss(named string) error {
 	case len(losses) == 0:
 		return fmt.Errorf("the loss %.40q is not this cluster's, which has had no salvage or restore", named)
 	}
-	newest := fmt.Sprintf("the newest is the %s at %s: list what that one lost, and name it, with --loss %s", lossy[g.GetKind()], clock(g.MadeAt), g.ID())
+	newest := fmt.Sprintf("the newest is the %s at %s: list what that one lost, and the lines of earlier losses too, and name it with --loss %s", lossy[g.GetKind()], clock(g.MadeAt), g.ID())
 	if named == "" {
 		return fmt.Errorf("the cluster has had %d salvages and restores, and %s", len(losses), newest)
 	}

@@ -140,6 +140,7 @@ These, and all below, are mended.
 - [`books resend` had a withdrawal or a payout that was paid rejected for good](resend-has-true-lines-rejected.md)
 - [The hold ended although a market had paid both sides of a resettling](a-hold-ends-without-a-reversal.md)
 - [After a loss, a reversal's debt passed for lost money](a-reversals-debt-passes-for-lost-money.md)
+- [During the hold, a new deposit passed an exclusion or a limit that had been lost](a-deposit-passes-a-lost-exclusion.md)
 - [`books resend` claimed lines that it had not put back](resend-passes-over-terms.md)
 - [A rebuilt payout blocked the lost one that it corrected](a-rebuilt-payout-blocks-the-one-that-it-corrected.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)

@@ -125,9 +125,3 @@ func (g Guard) LimitsBets(account string) bool {
 	_, ls := g.draft.accounts.withLimits(account)
 	return ls.bound(schema.Debit)
 }
-
-// MayLackDeposits reports whether a new deposit meets a limit whose count may have lost deposits that have yet to be sent again.
-func (g Guard) MayLackDeposits(req *schema.Request) bool {
-	f := &g.draft.ledger.Funds
-	return (f.onHold || f.reconciling) && g.ClockFor(req, 0) != AnyClock
-}

@@ -67,7 +67,7 @@ var policies = [schema.Ops]policy{
 	schema.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
 	schema.Resume:    {urgent: true, flow: vital, allowed: haltIsInForce, whileClosed: rationOther},
 
-	schema.Deposit:          {yields: true, allowed: both(knowsTheTime, both(hasEveryDeposit, hasRoomForAccount)), whileOpen: paceOpening, whileClosed: refuseBet},
+	schema.Deposit:          {yields: true, allowed: both(notOnHold, both(knowsTheTime, hasRoomForAccount)), whileOpen: paceOpening, whileClosed: refuseBet},
 	schema.Withdraw:         {yields: true, allowed: both(notOnHold, both(mayWithdraw, hasRoomForAccount)), whileClosed: refuseBet},
 	schema.SetAccountStatus: {urgent: true, flow: vital, allowed: both(knowsTheTime, both(keepsTheFreeze, hasRoomForAccount)), whileClosed: rationAccountChange},
 	// A limit is not urgent: there may be millions, and all that one bounds stops when bets do.

@@ -13,7 +13,7 @@ var (
 	marketBehind    = &Refusal{Code: call.Unavailable, Detail: "the market's shard has yet to decide earlier bets that were paid for: see `homeward status`, and send this again"}
 	accountBehind   = &Refusal{Code: call.Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
 	haltedAccount   = &Refusal{Code: call.Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
-	fundsOnHold     = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, nothing is withdrawn until the operator has run `homeward books resend`: send this again"}
+	fundsOnHold     = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, nothing is deposited or withdrawn until the operator has run `homeward books resend`: send this again"}
 	payoutOnItsWay  = &Refusal{Code: call.Unavailable, Detail: "the payout has yet to reach its account: send this again"}
 	balanceIsFull   = &Refusal{Code: call.Overloaded, Detail: "the account's balance or debt would not fit in 64 bits"}
 	retriesFirst    = &Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Detail: call.RetriesFirstWords}
@@ -47,7 +47,7 @@ func paceOpening(sv *Service, req *schema.Request) *Refusal {
 	return unless(!sv.draft.AddsAccount(req) || sv.creations.take(sv.now.Awake), tooManyCreations)
 }
 
-// notOnHold keeps in an account what may have been withdrawn already.
+// notOnHold keeps in an account what may have been withdrawn already, and out of it what a lost exclusion or limit may forbid.
 func notOnHold(sv *Service, req *schema.Request) *Refusal {
 	return unless(!sv.ledger.Funds.OnHold() || req.Resent, fundsOnHold)
 }

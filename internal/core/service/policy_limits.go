@@ -16,7 +16,6 @@ var (
 	noAgreedPeriod  = &Refusal{Code: call.Unavailable, Detail: "a shard's owner cannot judge the account's limits or its exclusion, because no majority agrees with its clock"}
 	debitsDayIsOver = &Refusal{Code: call.Unavailable, Detail: "the account's limits counted this bet in a day that is over, so it is about to be aborted: send it again to learn that"}
 	frozenInUpgrade = &Refusal{Code: call.Unavailable, Detail: "the account is frozen, and can be excluded too only once every node has been upgraded: send this again"}
-	depositsOnHold  = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, a limit may lack lost deposits until the operator has run `homeward books resend`: send this again"}
 )
 
 func (sv *Service) safeguards() ledger.Safeguards {
@@ -39,10 +38,6 @@ func keepsTheFreeze(sv *Service, req *schema.Request) *Refusal {
 
 func knowsTheTime(sv *Service, req *schema.Request) *Refusal {
 	return unless(sv.intake.agreed || ledger.GuardOf(sv.draft).ClockFor(req, sv.intake.now) == ledger.AnyClock, noAgreedPeriod)
-}
-
-func hasEveryDeposit(sv *Service, req *schema.Request) *Refusal {
-	return unless(!ledger.GuardOf(sv.draft).MayLackDeposits(req), depositsOnHold)
 }
 
 // needsFreshTime reports whether a limit makes a write wait for new readings of the clocks, as a bet with a deadline does.

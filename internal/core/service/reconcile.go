@@ -104,7 +104,7 @@ func (sv *Service) heldBack(req *schema.Request) bool {
 	case req.Op == schema.ResumeFunds:
 		return true
 	case req.Tagged == schema.KindCashier:
-		return req.Op == schema.Withdraw
+		return req.Op == schema.Withdraw || req.Op == schema.Deposit && !req.Resent
 	case req.Op == schema.Create, req.Op == schema.SetStatus && req.Status == schema.Closed:
 		// Either would decide, by when it happened to come, which of its market's bets were rebuilt.
 		return !schema.IsInternal(req.Market) && sv.reconciler.expectsStakes(req)

@@ -82,3 +82,23 @@ func TestAMarketThatLostEverySignOfFundsIsNotClosedBeforeItsBetsAreBack(t *testi
 	r.comeToRest()
 	r.wantBalance(1000 - 50)
 }
+
+// The loss may have taken an exclusion or a limit, or every sign that the cluster has funded accounts.
+func TestNoNewDepositIsDecidedFromALossToTheEndOfItsHold(t *testing.T) {
+	r := newLossesRig(t, 1)
+	r.settle(creation("north.m"), creation("south.m"))
+	r.lose([2]int{})
+	fresh := cashier(schema.Deposit, ana, "new", 20)
+	for range 50 {
+		r.send(fresh)
+		r.step()
+	}
+	r.comeToRest()
+	r.endHalts()
+	r.settle(fresh, resent(cashier(schema.Deposit, ana, "lost", 5)))
+	r.wantBalance(5)
+
+	r.reopen()
+	r.settle(fresh)
+	r.wantBalance(25)
+}

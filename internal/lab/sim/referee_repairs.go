@@ -85,9 +85,9 @@ func (ref *referee) checkNotARetryTooSoon(p *posting) {
 	}
 }
 
-// checkHold requires that nothing is staked or withdrawn after a salvage, until the operator has resumed funds.
+// checkHold requires that nothing is deposited, staked or withdrawn after a salvage, until the operator has resumed funds.
 func (ref *referee) checkHold(p *posting) {
-	if p.onHold && (p.Op == schema.Withdraw || p.Kind() == schema.KindBet && p.Outcome == schema.Accepted) {
+	if p.onHold && (p.Op == schema.Withdraw || p.Op == schema.Deposit || p.Kind() == schema.KindBet && p.Outcome == schema.Accepted) {
 		ref.fail("a salvage puts funds on hold", "%v has %v", ref.shard, p)
 	}
 }

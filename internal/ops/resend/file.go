@@ -51,6 +51,7 @@ type File struct {
 	amounts map[client.Key]int64
 	// reversed has the keys of the payouts that the file reverses.
 	reversed map[client.Key]bool
+	voids    map[string]int // Each one's line, by market.
 }
 
 // row is one line's fields.
@@ -67,7 +68,7 @@ func Read(from io.Reader, listed int) (*File, error) {
 	}
 	var last int
 	var names payments.Names
-	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, reversed: map[client.Key]bool{}}
+	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, reversed: map[client.Key]bool{}, voids: map[string]int{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
 		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], fields[9], fields[10], fields[11]}
@@ -84,6 +85,8 @@ func Read(from io.Reader, listed int) (*File, error) {
 		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
 		if reversal, ok := request.(client.Reversal); ok {
 			f.reversed[payoutOf(reversal)] = true
+		} else if r.kind == "void" {
+			f.voids[r.market] = line
 		}
 		if r.kind != "limit" { // That moves no money.
 			f.amounts[keyOf(request)], _ = payments.ParseAmount(r.amount) // It is valid, or there is none.

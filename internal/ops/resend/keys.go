@@ -39,13 +39,9 @@ func (s *sender) checkMarkets(ctx context.Context) error {
 
 // checkVoids is needed because a market is either voided, or has a payout that stands.
 func (s *sender) checkVoids(context.Context) error {
-	lines := map[string]int{}
-	for _, void := range s.requests("void") {
-		lines[keyOf(void).Market] = s.lines[keyOf(void)]
-	}
 	for _, payout := range s.requests("payout") {
-		if key := keyOf(payout); lines[key.Market] != 0 && !s.reversed[key] {
-			s.fault(key, fmt.Errorf("line %d voids its market, and only one of them can have been accepted", lines[key.Market]))
+		if key := keyOf(payout); s.voids[key.Market] != 0 && !s.reversed[key] {
+			s.fault(key, fmt.Errorf("line %d voids its market, and only one of them can have been accepted", s.voids[key.Market]))
 		}
 	}
 	return nil

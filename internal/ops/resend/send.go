@@ -56,8 +56,10 @@ func (s *sender) sendInOrder(ctx context.Context) error {
 	rests, parts := split(s.requests("release"), func(r client.Request) bool { return r.(client.Release).All })
 	ofDeposits, ofBets := split(s.requests("limit"), func(r client.Request) bool { return r.(client.LimitChange).Kind == client.DepositLimit })
 	return s.do(ctx,
-		send(s.requests("close", "void", "suspend", "exclude", "refused")...), // Plain accounts can bet as soon as the halt ends.
-		s.limitSetter(ofDeposits), // So that the deposits count against them.
+		send(s.requests("suspend", "exclude", "refused")...), // Plain accounts can bet as soon as the halt ends.
+		send(s.requests("close")...),                         // A closed market rejects any change.
+		send(s.requests("void")...),                          // This only closes the market.
+		s.limitSetter(ofDeposits),                            // So that the deposits count against them.
 		send(s.requests("deposit")...),
 		s.endHalts, // No money leaves a market or an account until then.
 		send(wrong...),
@@ -203,7 +205,10 @@ func (s *sender) send(ctx context.Context, requests []client.Request) error {
 		case key.Kind == client.KindBet && record.Outcome == client.Accepted:
 			s.fault(key, fmt.Errorf("the ledger has accepted that bet, at position %d", record.Position))
 		case key.Kind == client.KindBet:
-		case key.Kind == client.KindChange && record.Reason == pb.Reason_REASON_MARKET_CLOSED: // It takes no bets, which is all that was asked.
+		case key.Kind == client.KindChange && record.Reason == pb.Reason_REASON_MARKET_CLOSED:
+			if s.voids[key.Market] != s.lines[key] { // That asks only that the market be closed.
+				s.leftOut[s.lines[key]] = fmt.Errorf("it is not put back, since %s has been closed by another request", key.Market)
+			}
 		case record.Reason == pb.Reason_REASON_UNKNOWN_BET:
 			s.leftOut[s.lines[key]] = fmt.Errorf("the release is not put back, since %s has no bet %s of %s, and so none of its stake", key.Market, record.BetRequestId, key.Account)
 		case record.Outcome == client.Rejected && record.Rebuilt:

@@ -266,3 +266,21 @@ func TestTheHoldStaysWhileAMarketWithAllItsBetsLacksAReversal(t *testing.T) {
 	b.awaitBalance(wrong, 0)
 	b.command(succeeds, "books check")
 }
+
+func TestResendSuspendsAndClosesBeforeItVoidsAndNamesAChangeThatComesTooLate(t *testing.T) {
+	b := open(t, oneOfEach)
+	lines := everyColumn + "suspend,north.over,,goal,,,\n"
+	var changes []client.Request
+	for i := range 60 {
+		market := fmt.Sprint("north.m", i)
+		b.create(market)
+		lines += fmt.Sprintf("void,%[1]s,,,,,\nclose,%[1]s,,end,,,\nsuspend,%[1]s,,goal,,,\n", market)
+		changes = append(changes, client.StatusChange{Market: market, RequestID: "goal", Status: client.Suspended}, client.StatusChange{Market: market, RequestID: "end", Status: client.Closed})
+	}
+	b.create("north.over")
+	b.accept(client.StatusChange{Market: "north.over", RequestID: "end", Status: client.Closed})
+	if out := b.command(succeeds, b.resend(lines), "line 2: it is not put back"); strings.Count(out, "not put back") > 1 {
+		t.Errorf("it names other lines too:\n%s", out)
+	}
+	b.accept(changes...)
+}

@@ -96,7 +96,7 @@ type AccountServiceClient interface {
 	// ResendDraw is for a release, a payout or a reversal that was accepted before the loss. During the hold, and unless the
 	// market had closed before the loss, it may overdraw the escrow, and the release of a lost bet is rejected with REASON_UNKNOWN_BET.
 	ResendDraw(context.Context, *connect.Request[v1.ResendDrawRequest]) (*connect.Response[v1.Receipt], error)
-	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
+	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected, and deposits and withdrawals undecided.
 	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
 	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
 	// GetEntry is GetBet for such a key. Its not_found is never final.
@@ -309,7 +309,7 @@ type AccountServiceHandler interface {
 	// ResendDraw is for a release, a payout or a reversal that was accepted before the loss. During the hold, and unless the
 	// market had closed before the loss, it may overdraw the escrow, and the release of a lost bet is rejected with REASON_UNKNOWN_BET.
 	ResendDraw(context.Context, *connect.Request[v1.ResendDrawRequest]) (*connect.Response[v1.Receipt], error)
-	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
+	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected, and deposits and withdrawals undecided.
 	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
 	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
 	// GetEntry is GetBet for such a key. Its not_found is never final.
