@@ -112,9 +112,9 @@ func unopened(key history.Key) reasons {
 func (s state) afterMoney(rec *history.Record) state {
 	switch s.escrow -= drawn(rec); rec.Kind {
 	case history.KindPayout:
-		s.payouts++
+		s.payouts, s.paidOut = s.payouts+1, s.paidOut+moved(rec)
 	case history.KindReversal:
-		s.payouts--
+		s.payouts, s.paidOut = s.payouts-1, s.paidOut-moved(rec)
 	}
 	s.voided = s.voided || rec.Details.Unpack().WholeMarket
 	return s
