@@ -160,6 +160,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Asking refused writes back](asking-back.md), and what else we tried on a funded burst.
 - [Where the time goes](where-the-time-goes.md) on the big day, phase by phase.
 - [The line](the-line.md): where an excess waits, and what it replaced.
+- [Equal shares](equal-shares.md): why the line no longer guesses which token is surging.
 - [A line that fed itself](a-line-that-fed-itself.md): why only a flood is held tight, and what a long line multiplied.
 - [Attacking the refusals](attacking-the-refusals.md): no answer was wrong, but a client with too many single calls open never hears another.
 - [Places and turns](places-and-turns.md): what meters bulk changes.

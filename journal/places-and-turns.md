@@ -1,6 +1,6 @@
 # Places for changes, and turns for tokens
 
-2027-01-09. Turns stand. [The line](the-line.md) has replaced places, the turns of batches and the rests after refusals. Turns at the owner were first left out, and then kept [for half of the time](#turns-for-half-of-the-time).
+2027-01-09. Turns stand. [The line](the-line.md) has replaced places, the turns of batches and the rests after refusals. Turns at the owner were first left out, and then kept [for half of the time](#turns-for-half-of-the-time). They are now [all that a replica does](equal-shares.md).
 
 - **Decision:** a write that needs no credit needs one of its token's places, and a token's batches take turns. A stream that earns refusals rests while its node is short of CPU.
 - **The number:** a token can have 12,288 changes of a kind open at a node, where it could have hundreds of thousands.

@@ -249,6 +249,8 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A short burst handed a shard to another token's flood](a-short-burst-hands-a-shard-to-a-flood.md)
+- [A cancel overtook its own bet in the line](a-cancel-overtakes-its-bet.md)
 - [A reversal let huge bets fill a market's escrow](a-reversal-lets-huge-bets-fill-the-escrow.md)
 - [A cut after a rise that had come due waited for a clock](a-cut-after-a-rise-waits-for-a-clock.md)
 - [A deposit beyond `max_accounts` stayed in doubt](a-deposit-beyond-max-accounts-stays-in-doubt.md)

@@ -1,6 +1,6 @@
 # A surge begins with a long queue
 
-**Open.** In the first second of a large surge, the bets of other markets can wait over 400 ms. For a large token on a small cluster it lasts up to 3 s. Nothing is lost.
+**Open.** In the first second of a large surge, the bets of other markets can wait over 400 ms. Nothing is lost.
 
 ## How it showed
 Under [credits](../credits.md), in [four runs](../the-start-of-a-surge.md) of `drill overload --times 10`: the median bet of the surge's first second waited 259 to 432 ms. The model of [the line](../the-line.md) shows the same.
@@ -10,12 +10,12 @@ A node lends 8,192 places without proof, so that a burst which it can carry does
 If the cluster decides 20,000 bets a second, those places alone are 400 ms of work.
 
 ## Fix
-In part. [Tokens take turns at the owner](../places-and-turns.md), so a small token does not wait behind the flood. One that needs over half of what the cluster decides still does. So do [a token's busy markets](../a-line-that-fed-itself.md), with its others.
+In part. [Tokens take turns at the owner](../places-and-turns.md), so a token within [its equal share](../equal-shares.md) does not wait behind the flood. So do [a token's busy markets](../a-line-that-fed-itself.md), with its others.
 A disk or a link still takes all in order. So does a replica, with the funded bets that come back from their debits.
 
 ## Test
-`TestTheStartOfASurgeMakesNoOtherMarketLateAtADisk` and `TestACostlySurgeLeavesALargeTokensWritesInTimeOnASmallNode` are expected to fail.
-In the second, 66% of the token's bets in 6 s are in time, and the longest waits 709 ms. All the late ones are of the first 3 s.
+`TestTheStartOfASurgeMakesNoOtherMarketLateAtADisk` is expected to fail.
+`TestACostlySurgeLeavesALargeTokensWritesInTimeOnASmallNode` was too, with a token that needed 62% of what the surge left. 66% of its bets were in time. With equal shares 24% are, and 99% of a token's that needs half.
 
 ## Cost
 None.

@@ -91,13 +91,14 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 		g.fade(l.now)
 		g.resize(l.now, l.borrowers, l.supply.Allowance)
 	}
-	q := g.queueFor(label.Token, kindOf(write.Request.Op, alone && label.Vital), xxh3.HashString(write.Request.Book()))
+	q := g.queueFor(label.Token, kind{write.Request.Op, alone && label.Vital}, xxh3.HashString(write.Request.Book()))
 	if q.full() {
 		return g.refusal(q.askBack(l.now))
 	}
 	label.Busy = q.market != 0 && label.Priority == call.Ordinary
 	q.joining.For(label).Add(write)
 	q.add(1, 0)
+	q.joined++
 	return nil
 }
 
@@ -113,6 +114,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 		}
 	}
 	l.borrowers = max(l.borrowers, 1)
+	var held holdings
 	send := func(from *queue, writes int) {
 		for writes > 0 {
 			slab := from.take(writes)
@@ -128,7 +130,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 		if g.waiting > 0 {
 			l.updateQueues(g, giveUp)
 			g.resize(l.now, l.borrowers, l.supply.Allowance)
-			g.shareOut(now, send)
+			l.shareOut(g, &held, send)
 		}
 		g.noteLines(now)
 	}
@@ -147,7 +149,11 @@ func (l *Line) updateQueues(g *gate, giveUp func(*call.Slab, *call.Answer)) {
 	}
 	for q := range g.queues {
 		for slab := range q.joining.Drain {
-			q.slabs.Push(waitingSlab{slab, l.now})
+			joined := waitingSlab{Slab: slab, since: l.now}
+			if q.kind.op == schema.Cancel {
+				joined.behind = q.sender.fenceBets(nil)
+			}
+			q.slabs.Push(joined)
 			q.usedAt = l.now
 			l.unanswered[slab.Token] += slab.Len()
 		}

@@ -25,10 +25,12 @@ func wantAll(t *testing.T, c *client, within time.Duration) {
 func wantNearlyAll(t *testing.T, c *client) {
 	t.Helper()
 	t.Log(c)
-	if c.timely < c.offered*99/100 {
+	if !c.nearlyAllInTime() {
 		t.Error("want 99% in time")
 	}
 }
+
+func (c *client) nearlyAllInTime() bool { return c.timely >= c.offered*99/100 }
 
 // each runs the cases side by side.
 func each[C any](t *testing.T, cases []C, test func(*testing.T, C)) {
@@ -339,33 +341,39 @@ func TestStreamsShareTheirTokensAllowance(t *testing.T) {
 
 // The line cannot yet tell a flood from a burst, so this takes the owner's turns.
 func TestTheStartOfASurgeMakesNoOtherMarketLate(t *testing.T) {
-	wantOthersInTimeAsASurgeStarts(t, true)
+	wantNearlyAll(t, othersAsASurgeStarts(true))
 }
 
 func TestTheStartOfASurgeMakesNoOtherMarketLateAtADisk(t *testing.T) {
-	if !knownissue.StillFails(t, "a-surge-begins-with-a-long-queue", "want 99% in time") {
-		wantOthersInTimeAsASurgeStarts(t, false)
+	known := knownissue.Open(t, "a-surge-begins-with-a-long-queue")
+	if c := othersAsASurgeStarts(false); !c.nearlyAllInTime() {
+		known.Miss(c.decided == c.offered && c.longest < 700*ms, "%v", c)
 	}
 }
 
-func wantOthersInTimeAsASurgeStarts(t *testing.T, atOwner bool) {
+func othersAsASurgeStarts(atOwner bool) *client {
 	const capacity = 20_000
 	m := newModel(capacity, usualPath)
 	m.atOwner = atOwner
 	m.run(time.Second, bets(capacity/4), bets(capacity/4).onOneMarket())
 	others := m.run(time.Second, bets(capacity/4), bets(10*capacity).onOneMarket())
 	m.drain()
-	wantNearlyAll(t, others)
+	return others
 }
 
+// The surge leaves 80% of the capacity, so an equal share is 40%.
 func TestACostlySurgeLeavesALargeTokensWritesInTime(t *testing.T) {
 	const capacity = 100_000
-	m := newModel(capacity, usualPath)
-	m.run(time.Second, bets(capacity/2))
-	m.capacity = capacity * 4 / 5
-	others := m.run(5*time.Second, bets(capacity/2), bets(3*capacity).byAnother())
-	m.drain()
-	wantNearlyAll(t, others)
+	sending := func(percent int) *client {
+		m := newModel(capacity, usualPath)
+		m.run(time.Second, bets(capacity*percent/100))
+		m.capacity = capacity * 4 / 5
+		others := m.run(5*time.Second, bets(capacity*percent/100), bets(3*capacity).byAnother())
+		m.drain()
+		return others
+	}
+	wantNearlyAll(t, sending(40))
+	wantAll(t, sending(50), 1500*ms) // A quarter over its share, it waits as if that were the capacity.
 }
 
 // keepingToCredits has a client be one stream that holds back what it has no credit for, and never sends that.

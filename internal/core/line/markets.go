@@ -8,14 +8,15 @@ const (
 	leastLead, mostLead = 32, 1024
 )
 
-// Markets finds the busy ones in fixed space, by Misra and Gries's count of frequent items.
-type Markets [busyMarkets]struct {
+// markets finds the busy ones in fixed space, by Misra and Gries's count of frequent items.
+type markets [busyMarkets]struct {
 	hash uint64
 	lead int
 }
 
-// Note takes the hash of a write's market, and returns that market's number from 1 if it is busy, and otherwise zero.
-func (m *Markets) Note(hash uint64) uint8 {
+// note takes the hash of a write's market, and returns that market's number from 1 if it is busy, and otherwise zero.
+// It calls moved for any market that has become busy, or ceased to be.
+func (m *markets) note(hash uint64, moved func(hash uint64)) uint8 {
 	free := -1
 	for i := range m {
 		switch known := &m[i]; {
@@ -24,6 +25,8 @@ func (m *Markets) Note(hash uint64) uint8 {
 		case known.hash == hash:
 			if known.lead = min(known.lead+1, mostLead); known.lead < leastLead {
 				return 0
+			} else if known.lead == leastLead {
+				moved(hash)
 			}
 			return uint8(i + 1)
 		}
@@ -33,7 +36,9 @@ func (m *Markets) Note(hash uint64) uint8 {
 		return 0
 	}
 	for i := range m {
-		m[i].lead--
+		if m[i].lead--; m[i].lead == leastLead-1 {
+			moved(m[i].hash)
+		}
 	}
 	return 0
 }

@@ -26,7 +26,7 @@ var modelMarkets = func() (names [1024]string) {
 }()
 
 // model is a cluster as one line sees it: a queue that all shards share, a server of some capacity, and then a path.
-// As at an owner, tokens take turns at every second write, and the rest go by age.
+// As at an owner, tokens take turns.
 type model struct {
 	*Line
 	now      time.Duration
@@ -34,11 +34,13 @@ type model struct {
 	path     time.Duration // The true one. The line knows only what tell has said.
 	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
 	atOwner  bool          // The queue is an owner's own, so busy markets take turns too. At a disk or a link they do not.
+	inOrder  bool          // Not even tokens do.
 	byShard  bool          // Each shard has a queue, and they always take turns, as they do for a loop or for cores.
 	stopped  []uint32      // The shards that have no owner.
 
 	queues                           [modelShards]fifo.Queue[write] // Two for each token, or one for each shard.
-	served, turnOf                   int
+	sitsOut                          [modelShards]bool
+	turnOf                           int
 	onPath, onFarPath, onDisk, stuck fifo.Queue[write]
 	serial                           int
 	longestBeyond                    time.Duration // From the line to an answer.
@@ -65,6 +67,7 @@ type client struct {
 	alone    bool
 	far      bool // It stands for another entrance: it has a window of its own, and its answers take farther longer.
 	credits  bool // See keepingToCredits.
+	mostOpen int  // See keepingOpen.
 	model    *model
 	grant    int
 
@@ -163,7 +166,7 @@ func (m *model) offer(c *client) {
 	}
 	c.model = m
 	open := c.open()
-	if c.offered++; c.credits && open >= max(c.grant, 1) {
+	if c.offered++; c.credits && open >= max(c.grant, 1) || c.mostOpen > 0 && open >= c.mostOpen {
 		c.heldBack++
 		return
 	}
@@ -260,9 +263,14 @@ func (m *model) queued() (n int) {
 }
 
 func (m *model) nextQueue() (oldest *fifo.Queue[write]) {
-	for m.served++; m.served%2 == 0 || m.byShard; {
-		if m.turnOf++; m.queues[m.turnOf%len(m.queues)].Len() > 0 {
-			return &m.queues[m.turnOf%len(m.queues)]
+	for !m.inOrder {
+		m.turnOf = (m.turnOf + 1) % len(m.queues)
+		at := m.turnOf
+		if m.queues[at].Len() == 0 {
+			continue
+		}
+		if m.sitsOut[at] = !m.sitsOut[at] && !m.byShard && m.queues[at^1].Len() > 0; !m.sitsOut[at] {
+			return &m.queues[at]
 		}
 	}
 	for i := range m.queues {

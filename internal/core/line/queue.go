@@ -1,7 +1,6 @@
 package line
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,12 +10,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-const (
-	// perTurn is the most that one queue takes of the places that others do not need, before the next has its turn.
-	perTurn = 256
-	// keepIdleFor saves a queue from being made anew for each of a trickle of writes.
-	keepIdleFor = time.Second
-)
+// keepIdleFor saves a queue from being made anew for each of a trickle of writes.
+const keepIdleFor = time.Second
 
 // gate is the way to one shard, for the writes of one priority.
 type gate struct {
@@ -51,8 +46,11 @@ func (c *count) unanswered() int { return c.waiting + c.sent }
 type sender struct {
 	count
 	token   uint16
-	markets Markets
+	markets markets
 	queues  []*queue
+
+	moved    []uint64 // The markets that have lately changed queues. See cancels.go.
+	lastMove fence
 }
 
 // queue holds writes that leave in the order in which they came.
@@ -61,8 +59,9 @@ type queue struct {
 	gate   *gate
 	sender *sender
 	kind   kind
-	market uint8 // See Markets.Note.
+	market uint8 // See markets.note.
 	spare  spare
+	joined int // All the writes that it has ever taken.
 
 	joining call.Sorter // Those that have come since the last Advance.
 	slabs   fifo.Queue[waitingSlab]
@@ -77,16 +76,10 @@ type kind struct {
 	lone bool
 }
 
-func kindOf(op schema.Op, lone bool) kind {
-	if op == schema.Cancel { // One that overtook its own bet would abort it.
-		op = schema.Place
-	}
-	return kind{op, lone}
-}
-
 type waitingSlab struct {
 	*call.Slab
-	since time.Duration
+	since  time.Duration
+	behind fence // Only in a queue of cancels.
 }
 
 // add changes the queue's counts, and with them its sender's and its gate's.
@@ -114,7 +107,10 @@ func (g *gate) queueFor(token uint16, kind kind, marketHash uint64) *queue {
 		at, g.senders = len(g.senders), append(g.senders, &sender{token: token})
 	}
 	s := g.senders[at]
-	market := s.markets.Note(marketHash)
+	market := s.markets.note(marketHash, s.noteMove)
+	if kind.op == schema.Cancel && !s.leftBetsBehind(marketHash) {
+		kind.op = schema.Place
+	}
 	for _, q := range s.queues {
 		if q.kind == kind && q.market == market {
 			return q
@@ -172,44 +168,6 @@ func (g *gate) resize(now time.Duration, borrowers, allowance int) {
 	if !g.overloaded { // Its rate may still be rising, and a stream may spend all of its credits here.
 		g.room = max(g.room, allowance/borrowers)
 	}
-}
-
-// shareOut calls send for as many writes as each queue may send now.
-//
-// A queue can always have its share and its spare places, even if others have filled the window. That overdraws the window for a moment,
-// and those who are over their shares then wait for longer. So no place lies idle in a reserve.
-func (g *gate) shareOut(now time.Duration, send func(q *queue, writes int)) {
-	surging := slices.MaxFunc(g.senders, func(a, b *sender) int { return cmp.Compare(a.waiting, b.waiting) })
-	var hungry []*queue
-	for _, s := range g.senders {
-		share := max(g.shareOf(s, surging)/len(s.queues), 1)
-		for _, q := range s.queues {
-			if g.unanswered() <= g.size || g.stopped(now) {
-				send(q, q.waiting)
-				continue
-			}
-			own := min(share+q.spare.places.whole()+q.forWait(now), widestWindow)
-			if send(q, min(q.waiting, own-q.sent)); q.waiting > 0 {
-				hungry = append(hungry, q)
-			}
-		}
-	}
-	for g.sent < g.size && g.waiting > 0 {
-		g.turn++
-		q := hungry[g.turn%len(hungry)]
-		send(q, min(q.waiting, g.size-g.sent, perTurn))
-	}
-}
-
-// shareOf returns how many places a token can count on.
-//
-// The token with the longest line is the one that surges. The others may together overdraw the window twofold, which widens it.
-// They need that where the bottleneck is shared with other shards, since the surge has windows at those too.
-func (g *gate) shareOf(s, surging *sender) int {
-	if s == surging {
-		return g.size / len(g.senders) / len(g.senders)
-	}
-	return 2 * g.size / (len(g.senders) - 1)
 }
 
 // forgetIdle drops the queues that have long been empty, and the senders that have no other.

@@ -24,24 +24,24 @@ func shardsTakingTurns() *model {
 }
 
 func TestAFifthOverCapacityIsSpreadOverTheShards(t *testing.T) {
-	if knownissue.StillFails(t, "the-busiest-shard-bears-an-overload", "want all within 1.5s") {
-		return
-	}
+	known := knownissue.Open(t, "the-busiest-shard-bears-an-overload")
 	m := shardsTakingTurns()
 	hot, rest := mixed(sharedCapacity * 6 / 5)
 	m.run(5*time.Second, hot, rest)
 	m.run(3*time.Second, bets(sharedCapacity*5/24).onOneMarket(), bets(sharedCapacity*7/24))
 	m.drain()
-	wantAll(t, hot, 1500*ms)
+	if hot.decided < hot.offered || hot.longest > 1500*ms {
+		known.Miss(hot.decided > hot.offered*9/10 && hot.longest < 2100*ms, "%v", hot)
+	}
 }
 
 func TestAFloodOnEveryShardLeavesAnotherTokensHotMarketInTime(t *testing.T) {
-	if knownissue.StillFails(t, "the-busiest-shard-bears-an-overload", "want 99% in time") {
-		return
-	}
+	known := knownissue.Open(t, "the-busiest-shard-bears-an-overload")
 	m := shardsTakingTurns()
 	hot, rest := mixed(sharedCapacity / 2)
 	m.run(5*time.Second, hot, rest, bets(sharedCapacity*5/2).byAnother())
 	m.drain()
-	wantNearlyAll(t, hot)
+	if !hot.nearlyAllInTime() {
+		known.Miss(hot.decided > hot.offered/3 && hot.longest < 3200*ms, "%v", hot)
+	}
 }

@@ -48,6 +48,7 @@ func (n *Node) route(slab *call.Slab, arrivedAt lease.Instant) {
 		refuseAll(n, slab, call.WhyDoubted)
 	default:
 		n.pacer.countHasty(slab.Len())
+		slab.Busy = slab.Busy && n.registrar.protocolInForce() >= busySince
 		n.relay.send(to, slab, arrivedAt, n.now.Mono)
 	}
 }

@@ -35,6 +35,18 @@ func (r *relay) expiredAt(now lease.Instant) (tags []uint64) {
 	return tags
 }
 
+func TestARelayedCallSaysWhetherItsMarketIsBusy(t *testing.T) {
+	r, busy := relay{outbox: newOutbox()}, slabWith(1<<16-1, 1)
+	busy.Busy = true
+	r.send(s1, busy, 0, 0)
+	r.send(s1, slabWith(1<<16-1, 2), 0, 0)
+	for i, c := range drain(t, r.outbox, Live)[0].Calls {
+		if c.label.Busy != (i == 0) || c.label.Token != busy.Token {
+			t.Errorf("call %d came with %+v", i, c.label)
+		}
+	}
+}
+
 func TestOnlyTheUnansweredCallsOfAStrandedSlabAreTakenBack(t *testing.T) {
 	r := relay{firstID: 100, outbox: newOutbox()}
 	r.send(s1, slabWith(7, 1, 2, 3), 10, 10)

@@ -14,8 +14,7 @@ import (
 type fairQueue[T any] struct {
 	tokens []*tokenQueue[T] // An empty one stays for idleSweeps calls of expire.
 	turn   int
-	count  int  // Of calls.
-	byAge  bool // The last choice of nextOrOldest was the oldest.
+	count  int // Of calls.
 }
 
 type tokenQueue[T any] struct {
@@ -24,6 +23,9 @@ type tokenQueue[T any] struct {
 	idle  int  // Calls of expire since it was last used.
 	count int
 	items fifo.Queue[inQueue[T]]
+
+	twin    *tokenQueue[T] // The token's other queue, if it has had one.
+	sitsOut bool           // It passed its last turn, for the twin's sake.
 }
 
 type inQueue[T any] struct {
@@ -43,13 +45,19 @@ func (f *fairQueue[T]) queueOf(bearer uint64, token uint16) *tokenQueue[T] {
 // partOf is queueOf, but a token's busy markets have a queue of their own. At the start of a surge on one, its others need not wait behind it.
 func (f *fairQueue[T]) partOf(bearer uint64, token uint16, busy bool) *tokenQueue[T] {
 	name := cmp.Or(bearer, uint64(token))
+	var twin *tokenQueue[T]
 	for _, t := range f.tokens {
 		if t.token == name && t.busy == busy {
 			t.idle = 0
 			return t
+		} else if t.token == name {
+			twin = t
 		}
 	}
-	t := &tokenQueue[T]{token: name, busy: busy}
+	t := &tokenQueue[T]{token: name, busy: busy, twin: twin}
+	if twin != nil {
+		twin.twin = t
+	}
 	f.tokens = append(f.tokens, t)
 	return t
 }
@@ -90,31 +98,18 @@ func (f *fairQueue[T]) pop(own *tokenQueue[T]) T {
 	return own.items.Pop().item
 }
 
-// next passes the turn to the next token that has a call. There must be one.
+// next passes the turn to the next token that has a call. There must be one. A token's two queues share its turns.
 func (f *fairQueue[T]) next() *tokenQueue[T] {
 	for {
 		f.turn = (f.turn + 1) % len(f.tokens)
-		if t := f.tokens[f.turn]; t.count > 0 {
+		t := f.tokens[f.turn]
+		if t.count == 0 {
+			continue
+		}
+		if t.sitsOut = !t.sitsOut && t.twin != nil && t.twin.count > 0; !t.sitsOut {
 			return t
 		}
 	}
-}
-
-// nextOrOldest is next every second time. In between, it returns the token whose call has waited longest.
-//
-// Turns alone would overrule the line. That leaves a token more than an equal part of what the owner can do in another's
-// surge. Its calls would then pile up, while the flood's few went straight through. In order of arrival, each token gets
-// the part that the line gives it. The turns in between are for the start of a surge, when the flood has overfilled the queue.
-func (f *fairQueue[T]) nextOrOldest() (oldest *tokenQueue[T]) {
-	if f.byAge = !f.byAge; !f.byAge {
-		return f.next()
-	}
-	for _, t := range f.tokens {
-		if t.count > 0 && (oldest == nil || t.oldest().since < oldest.oldest().since) {
-			oldest = t
-		}
-	}
-	return oldest
 }
 
 // expire drops each token's oldest item for as long as mustLeave says so. That is asked only of a queue with calls.

@@ -129,17 +129,25 @@ func TestATokensStandingQueueNeitherDelaysNorRefusesAnothersBet(t *testing.T) {
 	}
 }
 
-// The line may give a token more than half of the owner. See fairQueue.nextOrOldest.
-func TestTheTokenThatHasWaitedLongerGetsMostOfATake(t *testing.T) {
+func TestTokensGetEqualPartsOfATakeThoughOneCameFirstAndHasABusyMarket(t *testing.T) {
 	r := newCallsRig(t)
-	for token := range uint16(2) {
+	for _, label := range []call.Label{{Token: 1}, {Token: 1, Class: call.Class{Busy: true}}, {Token: 2}} {
+		label.Priority = call.Ordinary
+		slab := &call.Slab{Label: label}
 		for range callsPerTake {
-			r.submit(&call.Call{Request: bet("a"), Token: token}, south)
+			slab.Add(&call.Call{Request: bet("a")})
 		}
+		r.calls.submit(slab, south, arrival{})
 		r.now++
 	}
 	r.take()
-	r.want(r.queues[call.Ordinary].tokens[0].count, fmt.Sprint(callsPerTake/4))
+	var taken []int
+	for _, own := range r.queues[call.Ordinary].tokens {
+		if own.token != 0 {
+			taken = append(taken, callsPerTake-own.count)
+		}
+	}
+	r.want(taken, fmt.Sprint([]int{callsPerTake / 4, callsPerTake / 4, callsPerTake / 2}))
 }
 
 func TestACallIsTakenForLostOnlyIfItsOwnTokensOvertakeIt(t *testing.T) {

@@ -206,7 +206,7 @@ func (c *calls) take() (taken int) {
 
 // takeGroup starts a group of the calls of the token whose turn it is, and returns how many there were.
 func takeGroup(c *calls, queue *fairQueue[run]) int {
-	for own := queue.nextOrOldest(); own.count > 0 && !c.group.full(); {
+	for own := queue.next(); own.count > 0 && !c.group.full(); {
 		first := own.oldest()
 		if queue.resize(own, first, -c.group.fill(&first.item)); first.count == 0 {
 			queue.pop(own)

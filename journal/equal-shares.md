@@ -1,0 +1,47 @@
+# Equal shares, with no guess at who is surging
+
+2027-01-10. **Stands.** It replaces the overdraft of [the line](the-line.md), and [turns for half of the time](places-and-turns.md#turns-for-half-of-the-time). Their code was last at `88e2db18`.
+
+- **Decision:** tokens take plain turns at a replica. In the line, each may hold as many places as the token that holds most.
+- **The number:** in the model, a token that asks for 80 to 300% of a shard beside a bulk job gets at least 47% of it, where it got as little as 25%, or 11% at a disk.
+- **Price:** a token that needs over an equal share gets only that beside a flood. In the model, at a quarter over its share for 5 s, it waits up to 1.4 s, where it waited 383 ms.
+
+## The problem
+The line took the token with the longest line for the one that surged, and gave it a quarter of the window against the other's twice. The replica served half of its calls by age, so as not to undo that.
+A job that keeps a fixed number of writes open has no line. So one burst made a steady token "the one that surges", and its small share [kept that true](bugs/a-short-burst-hands-a-shard-to-a-flood.md).
+
+## The options
+All ran in the model of `internal/core/line`'s tests. "In order" is a bottleneck that gives no turns, as a disk, a link or shared cores are.
+
+| Option | Outcome |
+| --- | --- |
+| The overdraft is for tokens that have lately asked for under an equal share | A token that asked for 60% got 38% beside a bulk job, whose prompt writes earned it spare places |
+| Only a token that asks for over twice the shard's rate is held tight | One that asked for 33% never worked off its burst. Retries of refused writes also count as asking |
+| The same, and each may match the other's places in that window | Nearly, but a token that asked for 300% got 25%, and one at 62% still missed its 400 ms |
+| Equal parts of each window, and plain turns | Right at an owner. In order, a token at 33% never recovered, and one with a single hot market waited 2.2 s beside a flood on eight shards |
+| **The same, and each may match the other's places at the whole node** | In order too, both get their rates. They then wait behind what the flood has open, which was up to 680 ms |
+| No turns at the replica, so that the line alone shares | A surge's first second makes the others late, and reads and debits never pass the line |
+
+No rule keeps both of the old wishes. To a node, a steady token at 62% of the capacity and a bulk job that has taken 62% look the same. If the first is left all that it asks, so is the second, and the token beside it gets under an equal share.
+So `TestACostlySurgeLeavesALargeTokensWritesInTime`, and its twin for a small node, now ask for 99% in time at an equal share, and bound the wait at their old rate.
+
+A relayed call now says whether the sender's line found its market busy, from protocol 15 on. The receiver used to count markets again, and could disagree.
+
+## Measured
+`homeward drill SCENARIO --cores 3 --markets 20000 --fault-at 2s --outage 5s --duration 13s`, four at once on 32 cores, with eight for each, alternating with `88e2db18`.
+In the first pair of runs the host stole many cores, and the capacities differ by up to three times. A run is void if the load fell behind, and all were but those in bold.
+
+| Scenario | | `88e2db18` | With equal shares |
+| --- | --- | --- | --- |
+| `overload --times 3` | Decided, % of capacity | 131, 96, 93 | 74, 98, 107 |
+| | Changes of owner | 0, 0, 2 | 0, 0, 0 |
+| `token-surge --times 3` | Decided | 98, 57, 91 | 25, 91, 99 |
+| | The other token's bets in time, % | 14, 10, 29 | 3, 32, 38 |
+| | Changes of owner | 3, 0, 6 | 4, 0, 0 |
+| `overload --times 3 --funded --accounts 200000` | Decided | 77, 85, **76** | 43, **71**, **95** |
+| `overload --times 10` | Decided | 142 | 45, with 5 changes of owner |
+
+The other runs at ten times were cut off in their audits. The other token of `token-surge` sends half of the capacity, with five twelfths of that on one market, so [the busiest shard still bears the overload](bugs/the-busiest-shard-bears-an-overload.md).
+
+## When to decide again
+If one token must keep more than an equal share. That takes a weight from the operator, and no guess.
