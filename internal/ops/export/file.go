@@ -29,14 +29,42 @@ type file struct {
 type bookmark struct {
 	Format Format `json:"format"`
 	extent        // Of the records.
-	Cursor string `json:"cursor"`
-	// Columns is how many a CSV file was begun with. It cannot gain any.
-	Columns int `json:"columns"`
+	settled
+	// Unfinished takes the place of that in the saved form, while a write is announced. The files may then reach beyond the
+	// cursor, and another that began after it would repeat their records. With no columns, an earlier release refuses the bookmark.
+	Unfinished *unfinished `json:"unfinished,omitempty"`
 	// Entries is zero until the first entry, since a ledger with no funds needs no file for them.
 	Entries extent `json:"entries,omitzero"`
 	Halts   extent `json:"halts,omitzero"` // Likewise.
 	// HaltBytes is all that an earlier release kept of Halts.
 	HaltBytes int64 `json:"halt_bytes,omitempty"`
+}
+
+type settled struct {
+	Cursor string `json:"cursor,omitempty"`
+	// Columns is how many a CSV file was begun with. It cannot gain any.
+	Columns int `json:"columns"`
+}
+
+// unfinished is settled under other names, which no search for the cursor finds.
+type unfinished struct {
+	Cursor  string `json:"export_to_this_file_again_from"`
+	Columns int    `json:"with_columns"`
+}
+
+func (b bookmark) encode() ([]byte, error) {
+	if b.Writing+b.Entries.Writing+b.Halts.Writing > 0 {
+		b.Unfinished, b.settled = new(unfinished(b.settled)), settled{}
+	}
+	return json.Marshal(b)
+}
+
+func (b *bookmark) decode(text []byte) error {
+	err := json.Unmarshal(text, b)
+	if b.Unfinished != nil {
+		b.settled, b.Unfinished = settled(*b.Unfinished), nil
+	}
+	return err
 }
 
 // ToFile returns a sink that carries on where the last export to path stopped. Only an empty file may begin after a cursor.
@@ -76,14 +104,14 @@ func (f *file) parts(b *bookmark) []part {
 }
 
 func (f *file) resume(format Format, after string) error {
-	f.bookmark = bookmark{Format: format, Columns: firstColumns}
+	f.bookmark = bookmark{Format: format, settled: settled{Columns: firstColumns}}
 	text, err := os.ReadFile(f.bookmarkPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return f.begin(after)
 	case err != nil:
 		return err
-	case json.Unmarshal(text, &f.bookmark) != nil || min(f.bookmark.Bytes, f.bookmark.Entries.Bytes, f.bookmark.HaltBytes) < 0:
+	case f.bookmark.decode(text) != nil || min(f.bookmark.Bytes, f.bookmark.Entries.Bytes, f.bookmark.HaltBytes) < 0:
 		return fmt.Errorf("%s is damaged: export again, to another file", f.bookmarkPath())
 	case f.bookmark.Format != format:
 		return fmt.Errorf("%s was begun with --format %s: keep to that, or choose another file", f.path, f.bookmark.Format)
@@ -123,7 +151,7 @@ func (f *file) begin(after string) error {
 			return fmt.Errorf("%s is left from an earlier export: move it away too", beside)
 		}
 	}
-	return f.save(bookmark{Format: f.bookmark.Format, extent: empty, Cursor: after, Columns: len(columns)})
+	return f.save(bookmark{Format: f.bookmark.Format, extent: empty, settled: settled{after, len(columns)}})
 }
 
 func (f *file) Cursor() string { return f.bookmark.Cursor }
@@ -163,7 +191,7 @@ func (f *file) announce(texts [][]byte) (err error) {
 	next := f.bookmark
 	for i, p := range f.parts(&next) {
 		if *p.at != (extent{}) {
-			err = p.check(*p.at)
+			*p.at, err = p.check(*p.at)
 		} else if len(texts[i]) > 0 {
 			*p.at, err = p.create()
 		}
@@ -197,7 +225,7 @@ func (f *file) add(texts [][]byte, cursor string) error {
 }
 
 func (f *file) save(b bookmark) error {
-	text, err := json.Marshal(b)
+	text, err := b.encode()
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -151,6 +153,48 @@ func TestAnEditFarFromTheEndIsNoticed(t *testing.T) {
 	must(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(text), "ana", "eve", 1)), 0o600)))
 	if _, err := ToFile(path, CSV, ""); !strings.Contains(fmt.Sprint(err), "changed or replaced") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnEditFarFromTheEndStopsAnExportThatIsRunning(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	f := fileWith(t, path, 0)
+	defer f.Close()
+	page := &client.FeedPage{Records: slices.Repeat(records, 100), Cursor: "1"}
+	must(t, f.Write(t.Context(), page))
+	later := time.Now().Add(time.Minute) // A file's clock is coarse.
+	must(t, os.Chtimes(path, later, later))
+	must(t, f.Write(t.Context(), page))
+
+	text, err := os.ReadFile(path)
+	must(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(text), "ana", "eve", 1)), 0o600), os.Chtimes(path, later, later)))
+	if err := f.Write(t.Context(), page); !strings.Contains(fmt.Sprint(err), "changed or replaced") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// A file that began after that cursor would repeat what the kill had left beyond it.
+func TestNoCursorIsOfferedWhileAWriteIsUnfinished(t *testing.T) {
+	for part := range 3 {
+		path := filepath.Join(t.TempDir(), "records.csv")
+		saved := func() (b map[string]any) {
+			text, err := os.ReadFile(path + ".cursor")
+			must(t, errors.Join(err, json.Unmarshal(text, &b)))
+			return b
+		}
+		f, texts := fileWith(t, path, 2), make([][]byte, 3)
+		texts[part] = []byte("a line\n")
+		must(t, errors.Join(f.announce(texts), f.Close()))
+		if b := saved(); b["cursor"] != nil || b["columns"] != 0.0 { // An earlier release would take no cursor for the beginning.
+			t.Errorf("after a kill, the bookmark is %v", b)
+		}
+		next, err := ToFile(path, CSV, "")
+		must(t, err)
+		must(t, next.Close())
+		if b := saved(); b["cursor"] != "2" || b["unfinished"] != nil {
+			t.Errorf("after the next run, the bookmark is %v", b)
+		}
+		mustFinish(t, path)
 	}
 }
 

@@ -8,7 +8,5 @@ ALTER TABLE entries
     ADD until timestamptz, -- Of an exclusion.
     ADD resent boolean; -- After a loss, a deposit was let past a limit or an exclusion, or a withdrawal left a debt.
 
--- An earlier release knew these only by their numbers.
-UPDATE entries SET kind = 'limit_change' WHERE kind = '9';
-UPDATE entries SET reason = 'account_limit' WHERE reason = '25';
-UPDATE records SET reason = 'account_limit' WHERE reason = '25'
+-- An earlier release knew this only by its number.
+UPDATE entries SET kind = 'limit_change' WHERE kind = '9'

@@ -34,6 +34,8 @@ type extent struct {
 	Writing int64 `json:"writing,omitempty"`
 	// Text is that write, compressed, in base64. It tells half of the write from what another program has added since. Earlier releases gave none.
 	Text string `json:"text,omitempty"`
+
+	modified int64 // The output's time when it last had this Sum, in Unix nanoseconds.
 }
 
 // announce says that text is about to be written.
@@ -76,7 +78,7 @@ func (e extent) wrote(out *os.File, size int64) (bool, error) {
 }
 
 // endingBytes covers several records, whose times tell this file from any other.
-// Each write checks those. The whole is read only once in a run, at its start.
+// Each write checks those. The whole is read at the start of a run, and again if its time has changed.
 const endingBytes = 4096
 
 // create takes a file that is new or empty.
@@ -104,25 +106,42 @@ func (o output) cutBack(to extent) (extent, error) {
 		return to, err
 	}
 	defer out.Close()
-	sum := crc32.NewIEEE()
-	if _, err := io.Copy(sum, io.NewSectionReader(out, 0, to.Bytes)); err != nil {
+	sum, err := o.verify(out, to)
+	if err != nil {
 		return to, err
-	} else if to.Sum != nil && *to.Sum != sum.Sum32() {
-		return to, o.disturbed(changed)
 	}
 	if err := errors.Join(out.Truncate(to.Bytes), out.Sync()); err != nil {
 		return to, err
 	}
-	return o.measure(out, to.Bytes, sum.Sum32())
+	return o.measure(out, to.Bytes, sum)
+}
+
+// verify reads all that an extent covers, and returns its sum.
+func (o output) verify(out *os.File, at extent) (uint32, error) {
+	sum := crc32.NewIEEE()
+	_, err := io.Copy(sum, io.NewSectionReader(out, 0, at.Bytes))
+	if err == nil && at.Sum != nil && *at.Sum != sum.Sum32() {
+		err = o.disturbed(changed)
+	}
+	return sum.Sum32(), err
 }
 
 // check fails unless the output is as at describes it.
-func (o output) check(at extent) error {
+func (o output) check(at extent) (extent, error) {
 	out, err := o.open(at)
 	if err != nil {
-		return err
+		return at, err
 	}
-	return out.Close()
+	defer out.Close()
+	info, err := out.Stat()
+	if err != nil {
+		return at, err
+	}
+	if at.modified != 0 && at.modified != info.ModTime().UnixNano() {
+		_, err = o.verify(out, at)
+	}
+	at.modified = info.ModTime().UnixNano()
+	return at, err
 }
 
 // add appends text to an output that ends at an extent, and syncs it.
@@ -145,7 +164,7 @@ func (o output) measure(out *os.File, size int64, sum uint32) (at extent, err er
 	if at.Ending, err = endingOf(out, size); err != nil {
 		return at, err
 	}
-	return at, o.check(at)
+	return o.check(at)
 }
 
 // open returns the output if it is as b describes it. It is open for appending, so that a write leaves

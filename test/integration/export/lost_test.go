@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"net/url"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/export"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -79,4 +81,23 @@ func silentFromTheFirstCopy(t *testing.T, database string) string {
 	}()
 	address.Host, address.RawQuery = listener.Addr().String(), "sslmode=disable"
 	return address.String()
+}
+
+func TestAMigrationBehindALongReportEndsAndNamesIt(t *testing.T) {
+	t.Parallel()
+	db := startPostgres(t)
+	harness.Must(t, db.openSink().Close())
+	_, err := db.conn.Exec(t.Context(), dropReversals)
+	harness.Must(t, err)
+	_, err = db.conn.Exec(t.Context(), "BEGIN; SELECT FROM homeward.records")
+	harness.Must(t, err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Patience)
+	defer cancel()
+	_, err = export.ToPostgres(ctx, db.url, "homeward")
+	harness.Must(t, harness.Mentions(fmt.Sprint(err), fmt.Sprintf("(pid %d)", db.conn.PgConn().PID())))
+
+	_, err = db.conn.Exec(t.Context(), "COMMIT")
+	harness.Must(t, err)
+	db.openSink()
 }

@@ -18,6 +18,7 @@ const dropReversals = `DROP FUNCTION homeward.day_of CASCADE; DROP VIEW homeward
 // misreadReversals leaves the rows as the release of version 8 writes them.
 const misreadReversals = `INSERT INTO homeward.escrow_credits
 		SELECT market, position, -2 * amount FROM homeward.records WHERE kind = 'reversal' AND outcome = 'accepted';
+	UPDATE homeward.records SET reason = '24' WHERE reason = 'already_reversed';
 	UPDATE homeward.records SET kind = '15' WHERE kind = 'reversal';
 	UPDATE homeward.entries SET record_kind = '15' WHERE record_kind = 'reversal';`
 
@@ -55,6 +56,7 @@ func TestACorrectedResultBalancesAndOnlyUnsettledBetsAreOpen(t *testing.T) {
 		db.mustState(ana, "deposit 100 100, bet -100 0, payout 200 200, withdrawal -60 140, reversal -200 -60")
 		for query, want := range map[string]int64{
 			unbalanced: 0,
+			"SELECT count(*) FROM homeward.records WHERE reason = 'already_reversed'":               1,
 			"SELECT escrow FROM homeward.trial_balance WHERE market = 'north.derby'":                10,
 			"SELECT count(*) FROM homeward.in_transit":                                              0,
 			"SELECT debts FROM homeward.funds_balance WHERE unexplained = 0 AND escrow = 45":        60,
@@ -74,6 +76,10 @@ func TestACorrectedResultBalancesAndOnlyUnsettledBetsAreOpen(t *testing.T) {
 	db.mustNoticeTampering("UPDATE homeward.records SET payout_request_id = 'right'" + one + "kind = 'reversal' AND outcome = 'accepted')")
 
 	_, err := db.conn.Exec(ctx, dropReversals+misreadReversals)
+	harness.Must(t, err)
+	check()
+
+	_, err = db.conn.Exec(ctx, "UPDATE homeward.records SET reason = '24' WHERE reason = 'already_reversed'; UPDATE homeward.feed_cursor SET version = 9")
 	harness.Must(t, err)
 	check()
 }
