@@ -89,7 +89,7 @@ func (e *endpoint) noteStatus(status *Status) {
 }
 
 // awaitFailure watches a healthy node, and returns why it has failed.
-// It probes only while the client has requests in flight.
+// It begins a probe only while the client has requests in flight.
 func (e *endpoint) awaitFailure(ctx context.Context) error {
 	s := e.session.Load()
 	ticker := time.NewTicker(healthTick)

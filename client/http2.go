@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-odds/homeward/api/lookup"
@@ -14,6 +15,9 @@ import (
 
 const (
 	dialTimeout = 5 * time.Second
+	// Pings find a dead connection that no health probe uses, such as that of stops. They close it before an attempt
+	// on it times out, or the retry would take it too.
+	pingAfter, pingLasts = 5 * time.Second, 3 * time.Second
 	// maxIdle is far below the time after which a node closes an idle connection.
 	maxIdle = 30 * time.Second
 	// maxFrameBytes lets a batch of answers be one frame, and so one write.
@@ -35,14 +39,38 @@ func newHTTP2Client(ctx context.Context, c *Client) *http2Client {
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
-	// Pings find a dead connection that no health probe uses, such as that of unary calls.
-	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: windowBytes}
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingLasts, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: windowBytes}
 	t.TLSClientConfig, t.TLSHandshakeTimeout = c.options.TLS.Clone(), dialTimeout
 	t.DisableCompression = true
 	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
 		return c.dial(ctx, network, address)
 	}
 	return t
+}
+
+// newListeningClient sets heard whenever bytes come. It sends no ping, whose answer would pass for a part of a page.
+func newListeningClient(ctx context.Context, c *Client, heard *atomic.Bool) *http2Client {
+	t := newHTTP2Client(ctx, c)
+	t.HTTP2.SendPingTimeout = 0
+	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := c.dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return heardConn{conn, heard}, nil
+	}
+	return t
+}
+
+type heardConn struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (c heardConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.heard.Store(n > 0)
+	return n, err
 }
 
 // Do implements connect.HTTPClient.

@@ -63,9 +63,12 @@ type Options struct {
 	KeepToListed bool
 }
 
+// forEver stands for any longer wait. It leaves room to add to it and to multiply it.
+const forEver = 10 * 365 * 24 * time.Hour
+
 func (o Options) withDefaults() (Options, error) {
-	o.HedgeAfter = cmp.Or(o.HedgeAfter, 120*time.Millisecond)
-	o.Patience = cmp.Or(o.Patience, 30*time.Second)
+	o.HedgeAfter = min(cmp.Or(o.HedgeAfter, 120*time.Millisecond), forEver)
+	o.Patience = min(cmp.Or(o.Patience, 30*time.Second), forEver)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1_000_000)
 	o.MaxBatch = cmp.Or(o.MaxBatch, maxBatch)
 	if o.MaxBatch < 0 || o.MaxBatch > maxBatch {

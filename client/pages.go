@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,7 +20,7 @@ const (
 	silentTicks = 6
 	// feedPause comes between one node's failure and the next node's turn.
 	feedPause = 100 * time.Millisecond
-	// hedgeLasts is how long a second node has to answer, before a third is tried in its place.
+	// hedgeLasts is how long a second node may be silent, before a third is tried in its place.
 	hedgeLasts = time.Second
 	// A following reader goes back to its own region after this long. An error is likelier than a silence to come again.
 	awayAfterSilence, awayAfterError = 5 * time.Second, time.Minute
@@ -125,17 +126,19 @@ func (t *tour[M]) next() (*M, error) {
 	}
 }
 
-// await waits for the current node. If a following reader hears nothing for a moment it asks
-// the other region too, from the same cursor, and stays with whichever sends first.
+// await waits for the current node. If a page is late it asks the other region too, from the same
+// cursor, and stays with whichever gives it first. To a following reader, a moment is late.
 func (t *tour[M]) await() (*M, error) {
 	distance := t.client.distance()
 	longest := distance.orFirstPage(feedSilence)
 	began, silence, ticks := time.Now(), time.NewTicker(longest/silentTicks), 0
 	defer silence.Stop()
-	var hedgeDue <-chan time.Time
+	late := 2 * longest
 	if t.feed.Follow {
-		hedgeDue = time.After(max(distance.nearest+t.client.options.HedgeAfter+feedBeat+2*t.feed.Linger, t.slack))
+		late = distance.nearest + t.client.options.HedgeAfter + feedBeat + 2*t.feed.Linger
 	}
+	hedgeDue := time.After(max(late, t.slack))
+	t.current.heard.Store(false)
 	rival := &visit[M]{leave: func() {}}
 	defer func() {
 		rival.leave()
@@ -149,12 +152,17 @@ func (t *tour[M]) await() (*M, error) {
 			}
 			return m, nil
 		case <-silence.C:
-			if ticks++; ticks == silentTicks {
+			if t.current.heard.Swap(false) {
+				ticks = 0
+			} else if ticks++; ticks == silentTicks {
 				return nil, silentFor(longest)
 			}
 		case <-hedgeDue:
-			rival.leave()
-			rival, hedgeDue = t.visit(t.hedgeNode()), time.After(distance.orFirstPage(hedgeLasts))
+			if !rival.heard.Swap(false) {
+				rival.leave()
+				rival = t.visit(t.hedgeNode())
+			}
+			hedgeDue = time.After(distance.orFirstPage(hedgeLasts))
 		case m, ok := <-rival.pages:
 			if !ok {
 				rival = &visit[M]{leave: rival.leave}
@@ -237,8 +245,9 @@ func (t *tour[M]) nodeIn(r region, round int) string {
 type visit[M any] struct {
 	url   string
 	leave context.CancelFunc
-	pages chan *M // It holds one. It is closed when the stream ends,
-	err   error   // and this then says why: io.EOF if all is well.
+	heard atomic.Bool // Any byte sets it. On a thin link, a page takes longer than a node may be silent.
+	pages chan *M     // It holds one. It is closed when the stream ends,
+	err   error       // and this then says why: io.EOF if all is well.
 }
 
 func (t *tour[M]) visit(url string) *visit[M] {
@@ -249,7 +258,7 @@ func (t *tour[M]) visit(url string) *visit[M] {
 	v, after, end := &visit[M]{url: url, leave: leave, pages: make(chan *M, 1)}, t.after, t.end
 	go func() {
 		defer close(v.pages)
-		stream, err := t.kind.open(ctx, newHTTP2Client(ctx, t.client), url, after, end)
+		stream, err := t.kind.open(ctx, newListeningClient(ctx, t.client, &v.heard), url, after, end)
 		if err == nil {
 			err = v.receive(ctx, stream, t.kind.join)
 		}

@@ -47,16 +47,26 @@ func (g *protocolGate) admits(c *Client, began instant) (bool, error) {
 		return false, fmt.Errorf("%w: %w", errNotSent, v.err)
 	}
 	if g.asking.CompareAndSwap(false, true) {
-		learn := func(r Result) {
-			if inForce := r.status.GetProtocol().GetInForce(); r.Err == nil && inForce < fieldsSince {
-				r.Err = fmt.Errorf("%w: the request needs protocol %d, and %d is in force: upgrade every node first", ErrInvalid, fieldsSince, inForce)
-			}
-			g.latest.Store(&protocolVerdict{c.timers.now(), r.Err})
-			g.asking.Store(false)
-		}
-		if c.Send(Call{Request: statusQuery{}, Done: learn}) != nil {
-			g.asking.Store(false) // The client is busy, or closed.
-		}
+		first, _ := parseRegion(c.options.Region)
+		g.ask(c, first, first.other())
 	}
 	return false, nil
+}
+
+// ask goes on to the next region if a node says no, since one that is cut off may be behind.
+func (g *protocolGate) ask(c *Client, via ...region) {
+	learn := func(r Result) {
+		if inForce := r.status.GetProtocol().GetInForce(); r.Err == nil && inForce < fieldsSince {
+			if len(via) > 1 {
+				g.ask(c, via[1:]...)
+				return
+			}
+			r.Err = fmt.Errorf("%w: the request needs protocol %d, and %d is in force: upgrade every node first", ErrInvalid, fieldsSince, inForce)
+		}
+		g.latest.Store(&protocolVerdict{c.timers.now(), r.Err})
+		g.asking.Store(false)
+	}
+	if c.Send(Call{Request: statusQuery{forGate: true}, Via: via[0].String(), Done: learn}) != nil {
+		g.asking.Store(false) // The client is busy, or closed.
+	}
 }

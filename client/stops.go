@@ -22,6 +22,8 @@ func isStop(request Request) bool {
 		return r.Status != AccountOpen
 	case haltRequest:
 		return !r.resume
+	case statusQuery:
+		return r.forGate // An exclusion may be waiting for it.
 	case listQuery:
 		return r.partial // It finds the markets that a prefix's suspension is for.
 	}

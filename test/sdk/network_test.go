@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -17,6 +18,7 @@ type port struct {
 	mu       sync.Mutex
 	running  chan struct{} // Closed unless the port is silent.
 	refusing bool
+	fatal    string // A connection that carries this is silent from then on.
 	conns    []*relayed
 }
 
@@ -77,6 +79,12 @@ func (p *port) crash() {
 	}
 }
 
+func (p *port) loseThoseThatCarry(text string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.fatal = text
+}
+
 // connections counts those that were ever opened.
 func (p *port) connections() int {
 	p.mu.Lock()
@@ -110,14 +118,14 @@ func (p *port) dial(ctx context.Context) (net.Conn, error) {
 	p.mu.Lock()
 	p.conns = append(p.conns, r)
 	p.mu.Unlock()
-	go p.copy(back, front, r.lost)
-	go p.copy(front, back, r.lost)
+	go p.copy(back, front, r)
+	go p.copy(front, back, r)
 	return client, nil
 }
 
 // copy has a deep buffer. A writer that blocked would hold one of net/http's
 // mutexes, and synctest's clock does not move while a goroutine waits for those.
-func (p *port) copy(to, from net.Conn, lost chan struct{}) {
+func (p *port) copy(to, from net.Conn, r *relayed) {
 	buffered := make(chan []byte, 1<<12)
 	go func() {
 		defer close(buffered)
@@ -131,15 +139,18 @@ func (p *port) copy(to, from net.Conn, lost chan struct{}) {
 	}()
 	defer to.Close()
 	for b := range buffered {
-		if p.passes(lost) {
+		if p.passes(b, r) {
 			to.Write(b)
 		}
 	}
 }
 
-func (p *port) passes(lost chan struct{}) bool {
+func (p *port) passes(b []byte, r *relayed) bool {
 	p.mu.Lock()
-	running := p.running
+	running, lost := p.running, r.lost
+	if p.fatal != "" && bytes.Contains(b, []byte(p.fatal)) {
+		r.lose()
+	}
 	p.mu.Unlock()
 	select {
 	case <-running:

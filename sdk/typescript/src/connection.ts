@@ -37,7 +37,7 @@ export class Connection {
   /** Whether the node was there at the last check. */
   isOpen = false;
   readonly transport: Transport;
-  private readonly session: Session;
+  readonly session: Session;
   private readonly streams = new Map<Carrier, Stream>();
   private answers = 0;
   private checking?: Promise<Check>;

@@ -14,9 +14,10 @@ import { sizeOf, Visit } from "./visit.js";
 const beatMs = 50;
 /** How long any node may send nothing. */
 const silenceMs = 3000;
+const listenEveryMs = 250;
 /** Between one node's failure and the next node's turn. */
 const pauseMs = 100;
-/** How long a second node has to answer, before a third is tried in its place. */
+/** How long a second node may be silent, before a third is tried in its place. */
 const hedgeLastsMs = 1000;
 /** A following reader goes back to its own region after this long. An error is likelier than a silence to come again. */
 const awayMs = { afterSilence: 5000, afterError: 60_000 };
@@ -102,12 +103,13 @@ class Tour {
     this.wake();
   }
 
-  /** A following reader that hears nothing for a moment asks the other region too, and stays with whichever sends first. */
+  /** If a page is late it asks the other region too, and stays with whichever gives it first. To a follower, a moment is late. */
   private async awaitPage(): Promise<ReadFeedResponse | undefined> {
     const { distance, surroundings } = this.plan.router;
     const began = surroundings.clock.now();
     const longestMs = distance.orFirstPage(silenceMs);
-    let hedgeAt = this.request.follow ? Math.max(this.hedgeAfterMs + distance.nearestMs, this.slackMs) : longestMs;
+    let hedgeAt = Math.max(this.request.follow ? this.hedgeAfterMs + distance.nearestMs : 2 * longestMs, this.slackMs);
+    let heardAt = 0;
     let rival: Visit | undefined;
     try {
       for (;;) {
@@ -123,13 +125,16 @@ class Tour {
           return rivals;
         }
         const waited = surroundings.clock.now() - began;
-        if (waited >= longestMs) throw new ConnectError(`silent for ${Math.round(longestMs)} ms`, Code.Unavailable);
+        if (this.current.wasHeard()) heardAt = waited;
+        if (waited - heardAt >= longestMs) throw new ConnectError(`silent for ${Math.round(longestMs)} ms`, Code.Unavailable);
         if (waited >= hedgeAt) {
-          rival?.leave();
-          rival = this.visit(this.nodeIn(this.isHome() ? otherRegion(this.home) : this.home, this.hedges++));
+          if (!rival?.wasHeard()) {
+            rival?.leave();
+            rival = this.visit(this.nodeIn(this.isHome() ? otherRegion(this.home) : this.home, this.hedges++));
+          }
           hedgeAt = waited + distance.orFirstPage(hedgeLastsMs);
         }
-        await this.awaitChange(Math.min(hedgeAt, longestMs) - waited);
+        await this.awaitChange(Math.min(hedgeAt - waited, listenEveryMs));
       }
     } finally {
       rival?.leave();

@@ -4,7 +4,7 @@ import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
 import { Agenda, longestTimerMs } from "./agenda.js";
 import { Call, HedgeBudget, type Plan, reasons, type Shared } from "./call.js";
 import { Clock } from "./clock.js";
-import { type Cluster, type Region, validated } from "./cluster.js";
+import { type Cluster, otherRegion, type Region, validated } from "./cluster.js";
 import { HomewardError, InDoubtError, type Key } from "./errors.js";
 import { readFeed } from "./feed.js";
 import {
@@ -17,7 +17,7 @@ import {
   type WithdrawRequestSchema,
 } from "./gen/homeward/v1/account_pb.js";
 import { BetService, CancelBetRequestSchema, PlaceBetRequestSchema, type ReleaseBetRequestSchema } from "./gen/homeward/v1/bet_pb.js";
-import { ClusterService } from "./gen/homeward/v1/cluster_pb.js";
+import { ClusterService, type GetStatusResponse } from "./gen/homeward/v1/cluster_pb.js";
 import type { Entry } from "./gen/homeward/v1/entry_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import { HaltRequestSchema } from "./gen/homeward/v1/halt_pb.js";
@@ -33,10 +33,10 @@ import { itemOf } from "./items.js";
 import { onlyReads, resolvers, writeOf } from "./kinds.js";
 import { laneOf } from "./lanes.js";
 import { Pacer } from "./pacer.js";
-import { requireNewFields, usesNewFields } from "./protocol.js";
+import { hasNewFields, tooOld, usesNewFields } from "./protocol.js";
 import { Router } from "./router.js";
 import { onAbort } from "./signals.js";
-import { fieldsOf, refuseNulls, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
+import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
 
 /** How many suspensions and other stops may be in flight beyond `maxInFlight`. */
 const stopsBeyondBusy = 10_000;
@@ -141,9 +141,7 @@ export class Homeward {
 
   /** Ends doubt about any market's key. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
   async resolveBet(key: Key, options?: CallOptions): Promise<Receipt> {
-    // A key with no kind is a bet's, so a field that no bet has may be its kind misspelt, or show that it is another's.
-    if (key.kind === undefined) requireKnownFields(PlaceBetRequestSchema, key);
-    const { kind = RecordKind.BET } = key;
+    const kind = kindOf(key);
     const resolver = resolvers.get(kind);
     if (resolver !== undefined) return receipt(await this.write(resolver, keyOf(key), options), key);
     if (kind !== RecordKind.BET && kind !== RecordKind.UNSPECIFIED) {
@@ -154,14 +152,15 @@ export class Homeward {
 
   /** Returns a key's record, or fails as `not-found`, which is never final. */
   async getBet(key: Key, options?: CallOptions): Promise<Record> {
-    const { record } = await this.read(BetService.method.getBet, keyOf(key, key.kind), options);
+    const { record } = await this.read(BetService.method.getBet, keyOf(key, kindOf(key)), options);
     if (record === undefined) throw new HomewardError("unanswered", "the answer has no record");
     return record;
   }
 
   /** Is `getBet` for a bet or a payout, with how much of that has not been released or reversed. The market's owner answers. */
   async getRemaining(key: Key, options?: CallOptions): Promise<{ record: Record; remaining: bigint }> {
-    const { record, remaining } = await this.read(BetService.method.getBet, { ...keyOf(key, key.kind), withRemaining: true }, options);
+    const lookup = { ...keyOf(key, kindOf(key)), withRemaining: true };
+    const { record, remaining } = await this.read(BetService.method.getBet, lookup, options);
     if (record === undefined) throw new HomewardError("unanswered", "the answer has no record");
     return { record, remaining };
   }
@@ -205,8 +204,10 @@ export class Homeward {
    *
    * @throws {InDoubtError} if it has no final answer in time.
    */
-  write<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, request: MessageInitShape<I>, options?: CallOptions) {
-    return this.call(method, request, keyOf(request, writeOf(method)?.kind), options);
+  write<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, init: MessageInitShape<I>, options?: CallOptions) {
+    const write = writeOf(method);
+    const request = write?.drawsId ? withRequestId(method.input, init) : init;
+    return this.call(method, request, keyOf(request, write?.kind), options);
   }
 
   /** Calls any method that changes nothing, such as `MarketService.method.readMarket`. It is never in doubt. */
@@ -226,8 +227,7 @@ export class Homeward {
     { signal, patienceMs = this.options.patienceMs }: Omit<CallOptions, "hedgeAfterMs"> = {},
   ): AsyncGenerator<ReadFeedResponse> {
     this.requireOpen(signal);
-    requireKnownFields(ReadFeedRequestSchema, request);
-    refuseNulls(ReadFeedRequestSchema, request);
+    requireExact(ReadFeedRequestSchema, request);
     const stop = new AbortController();
     const unlisten = [
       onAbort(signal, () => stop.abort(stopped("canceled"))),
@@ -280,8 +280,7 @@ export class Homeward {
       throw new HomewardError("invalid", `${method.name} is not safe to repeat: call it at one node, with a stock client`);
     }
     this.requireOpen(signal);
-    if (key !== undefined) requireExact(method.input, init, key.kind ?? RecordKind.BET);
-    else refuseNulls(method.input, init);
+    requireExact(method.input, init, key?.kind ?? RecordKind.BET);
     const request = itemOf(method, init) ?? snapshot(method.input, init);
     const mayBeHalfMade =
       isMessage(request, HaltRequestSchema) || (isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1);
@@ -291,13 +290,20 @@ export class Homeward {
     return { method, request, lane: laneOf(request), key, mayBeHalfMade, first, book, hedgeAfterMs, patienceMs, signal, resultOf };
   }
 
+  /** The question takes the call's lane, so that a stop stays one. A node that is cut off may be behind, so it takes two to refuse. */
   private async startOnceUpgraded(plan: Plan): Promise<object> {
-    const { signal, patienceMs, hedgeAfterMs } = plan;
-    const began = performance.now();
-    requireNewFields(await this.read(ClusterService.method.getStatus, {}, { signal, patienceMs, hedgeAfterMs }));
+    const deadline = performance.now() + plan.patienceMs;
+    const timeLeft = () => ({ signal: plan.signal, patienceMs: Math.max(1, deadline - performance.now()) });
+    const ask = (first: Region) => {
+      const question = this.plan(ClusterService.method.getStatus, {}, undefined, asItIs, timeLeft());
+      return this.start({ ...question, first, lane: plan.lane, hedgeAfterMs: plan.hedgeAfterMs }) as Promise<GetStatusResponse>;
+    };
+    let status = await ask(plan.first);
+    if (!hasNewFields(status)) status = await ask(otherRegion(plan.first));
+    if (!hasNewFields(status)) throw tooOld(status);
     this.mayUseNewFields = true;
-    this.requireOpen(signal);
-    return this.start({ ...plan, patienceMs: Math.max(1, patienceMs - (performance.now() - began)) });
+    this.requireOpen(plan.signal);
+    return this.start({ ...plan, ...timeLeft() });
   }
 
   private start(plan: Plan): Promise<object> {
@@ -322,13 +328,21 @@ function stopped(failure: keyof typeof reasons): HomewardError {
 }
 
 /** A null is an id that went missing, and is left to be refused. */
-function withRequestId<Request extends { requestId?: string }>(schema: DescMessage, request: Request): Request {
-  return request.requestId === undefined || request.requestId === "" ? { ...fieldsOf(schema, request), requestId: randomUUID() } : request;
+function withRequestId<Request extends object>(schema: DescMessage, request: Request): Request {
+  const { requestId = "" } = request as Partial<Key>;
+  return requestId === "" ? { ...fieldsOf(schema, request), requestId: randomUUID() } : request;
 }
 
 function keyOf(request: object, kind = RecordKind.BET): Key {
   const { market = "", account = "", requestId = "" } = request as Partial<Key>;
   return kind === RecordKind.BET ? { market, account, requestId } : { market, account, requestId, kind };
+}
+
+/** A key with no kind is a bet's, so a field that no bet has may be its kind misspelt, or show that it is another's. */
+function kindOf(key: Key): RecordKind {
+  if (key.kind !== undefined) return key.kind;
+  requireKnownFields(PlaceBetRequestSchema, key);
+  return RecordKind.BET;
 }
 
 /** Where a request is answered soonest. A funded bet is debited before it is placed, so that is where its account lives. */

@@ -8,12 +8,14 @@ import { RecordKind } from "./gen/homeward/v1/record_pb.js";
 export interface Write {
   kind: RecordKind;
   resolve: boolean;
+  /** Whether a missing request id is drawn. A program that moves money must repeat its id after a crash, and so must choose it. */
+  drawsId?: boolean;
 }
 
 const writes = new Map<string, Write>([
-  [BetService.method.placeBet.name, { kind: RecordKind.BET, resolve: false }],
+  [BetService.method.placeBet.name, { kind: RecordKind.BET, resolve: false, drawsId: true }],
   [BetService.method.resolveBet.name, { kind: RecordKind.BET, resolve: true }],
-  [BetService.method.cancelBet.name, { kind: RecordKind.CANCEL, resolve: false }],
+  [BetService.method.cancelBet.name, { kind: RecordKind.CANCEL, resolve: false, drawsId: true }],
   [BetService.method.resolveCancel.name, { kind: RecordKind.CANCEL, resolve: true }],
   [BetService.method.releaseBet.name, { kind: RecordKind.RELEASE, resolve: false }],
   [BetService.method.resolveRelease.name, { kind: RecordKind.RELEASE, resolve: true }],
@@ -21,13 +23,13 @@ const writes = new Map<string, Write>([
   [MarketService.method.resolvePayout.name, { kind: RecordKind.PAYOUT, resolve: true }],
   [MarketService.method.reversePayout.name, { kind: RecordKind.REVERSAL, resolve: false }],
   [MarketService.method.resolveReversal.name, { kind: RecordKind.REVERSAL, resolve: true }],
-  [MarketService.method.setMarketStatus.name, { kind: RecordKind.CHANGE, resolve: false }],
-  [MarketService.method.amendMarket.name, { kind: RecordKind.CHANGE, resolve: false }],
+  [MarketService.method.setMarketStatus.name, { kind: RecordKind.CHANGE, resolve: false, drawsId: true }],
+  [MarketService.method.amendMarket.name, { kind: RecordKind.CHANGE, resolve: false, drawsId: true }],
   [MarketService.method.resolveAmendment.name, { kind: RecordKind.CHANGE, resolve: true }],
   [AccountService.method.deposit.name, { kind: RecordKind.ENTRY, resolve: false }],
   [AccountService.method.withdraw.name, { kind: RecordKind.ENTRY, resolve: false }],
-  [AccountService.method.setAccountStatus.name, { kind: RecordKind.ENTRY, resolve: false }],
-  [AccountService.method.setAccountLimit.name, { kind: RecordKind.ENTRY, resolve: false }],
+  [AccountService.method.setAccountStatus.name, { kind: RecordKind.ENTRY, resolve: false, drawsId: true }],
+  [AccountService.method.setAccountLimit.name, { kind: RecordKind.ENTRY, resolve: false, drawsId: true }],
   [AccountService.method.resolveEntry.name, { kind: RecordKind.ENTRY, resolve: true }],
 ]);
 

@@ -14,10 +14,12 @@ export function usesNewFields(request: Message): boolean {
   return isMessage(request, GetBetRequestSchema) && request.withRemaining;
 }
 
-/** Throws unless no such node is left. The protocol never falls, so one pass is enough. */
-export function requireNewFields({ protocol }: GetStatusResponse): void {
-  const inForce = protocol?.inForce ?? 0;
-  if (inForce >= fieldsSince) return;
-  const why = `the request needs protocol ${fieldsSince}, and ${inForce} is in force: upgrade every node first`;
-  throw new HomewardError("invalid", `nothing was sent: ${why}`);
+/** Whether no such node is left. The protocol never falls, so one pass is enough. */
+export function hasNewFields({ protocol }: GetStatusResponse): boolean {
+  return (protocol?.inForce ?? 0) >= fieldsSince;
+}
+
+export function tooOld({ protocol }: GetStatusResponse): HomewardError {
+  const why = `the request needs protocol ${fieldsSince}, and ${protocol?.inForce ?? 0} is in force: upgrade every node first`;
+  return new HomewardError("invalid", `nothing was sent: ${why}`);
 }

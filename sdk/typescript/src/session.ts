@@ -1,3 +1,4 @@
+import type { Http2Session } from "node:http2";
 import { Http2SessionManager } from "@connectrpc/connect-node";
 import type { Address } from "./address.js";
 
@@ -18,6 +19,8 @@ export function tearDown(step: () => void): void {
 
 /** Connect's manager of one HTTP/2 session, made safe against a node that stops. */
 export class Session extends Http2SessionManager {
+  private latest?: Http2Session;
+
   constructor({ baseUrl, host, servername }: Address, ca: string | undefined) {
     const limits = { settings: { initialWindowSize: windowBytes }, maxSessionMemory: sessionMegabytes };
     super(baseUrl, {}, { host, servername, ca: ca || undefined, ...limits });
@@ -29,7 +32,13 @@ export class Session extends Http2SessionManager {
     const isNew = stream.session?.listenerCount("error", leaveToCalls) === 0;
     if (isNew) stream.session.on("error", leaveToCalls);
     if (isNew && !stream.session.destroyed) stream.session.setLocalWindowSize(windowBytes);
+    this.latest = stream.session;
     return stream;
+  }
+
+  /** Of the connection that the last request took, while that is open. */
+  get bytesRead(): number {
+    return this.latest === undefined || this.latest.destroyed ? 0 : this.latest.socket.bytesRead;
   }
 
   override abort(reason?: Error): void {

@@ -34,8 +34,8 @@ export function fieldsOf<Init extends object>(schema: DescMessage, init: Init): 
 }
 
 /**
- * Refuses what encoding would drop or round, in a write that the compiler has not checked.
- * A release whose amount was misspelt, or null, would otherwise release all that is left.
+ * Refuses what encoding would drop or round, in a request that the compiler has not checked.
+ * A release whose amount was misspelt, or null, would otherwise release all that is left, and a read would lose its bound or its cursor.
  */
 export function requireExact(schema: DescMessage, init: object, kind?: number): void {
   requireKnownFields(schema, init, kind);
@@ -46,11 +46,6 @@ export function requireExact(schema: DescMessage, init: object, kind?: number): 
     else if (!Array.isArray(value)) throw new HomewardError("invalid", `give ${field.localName} as an array`);
     else for (const item of value) requireExactValue(field, item);
   }
-}
-
-/** Encoding would take a null for a field that was left out, and a read would lose its bound or its cursor. A node refuses one too. */
-export function refuseNulls(schema: DescMessage, init: object): void {
-  for (const field of schema.fields) if (Reflect.get(init, field.localName) === null) requireExactValue(field, null);
 }
 
 /** It lets in what protobuf adds to a message, and what a `Key` of this kind has beyond its request's fields. */

@@ -19,6 +19,7 @@ export class Visit {
   private readonly hangUp = new AbortController();
   private waiting?: ReadFeedResponse;
   private onRoom = () => {};
+  private bytesRead = 0;
 
   constructor(
     private readonly surroundings: Surroundings,
@@ -36,6 +37,13 @@ export class Visit {
     this.waiting = undefined;
     this.onRoom();
     return page;
+  }
+
+  /** Whether any byte has come since this was last asked. On a thin link, a page takes longer than a node may be silent. */
+  wasHeard(): boolean {
+    const before = this.bytesRead;
+    this.bytesRead = this.connection.session.bytesRead;
+    return this.bytesRead > before;
   }
 
   leave(): void {

@@ -98,13 +98,23 @@ test("every kind of field takes only its own kind of value", async (t) => {
   await assert.rejects(resolve({ ref: "slip-7" }), InDoubtError);
 });
 
-test("a null is not taken for a field that was left out of a read", async (t) => {
+test("a read is checked as a write is", async (t) => {
   const { homeward } = await startNode(t, () => {});
   const soon = { patienceMs: 50 };
-  const nulls: object = { after: null };
-  const refused = { failure: "invalid", message: /is null/ };
-  await assert.rejects(homeward.read(MarketService.method.readMarket, { market: key.market, ...nulls }, soon), refused);
-  await assert.rejects(homeward.readFeed(nulls, soon).next(), refused);
+  const refused = (message: RegExp) => ({ failure: "invalid", message });
+  const statement = (terms: object) => homeward.readAccount({ account: "north.ana", limit: 100, ...terms }, soon);
+  const market = (terms: object) => homeward.read(MarketService.method.readMarket, { market: key.market, ...terms }, soon);
+  const feed = (terms: object) => homeward.readFeed(terms, soon).next();
+  await assert.rejects(statement({ since: new Date() }), refused(/since as a Timestamp/));
+  await assert.rejects(statement({ before: Date.now() }), refused(/before as a Timestamp/));
+  await assert.rejects(statement({ newest_first: true }), refused(/no field newest_first/));
+  await assert.rejects(market({ after: null }), refused(/is null/));
+  await assert.rejects(market({ after: 2 ** 60 }), refused(/64 bits/));
+  await assert.rejects(feed({ after: null }), refused(/is null/));
+  await assert.rejects(feed({ linger: 200 }), refused(/linger as a Duration/));
+  const misspelt = { ...key, type: 3 };
+  await assert.rejects(homeward.getBet(misspelt, soon), refused(/no field type/));
+  await assert.rejects(statement({ since: { seconds: 5n }, after: 3n }), { failure: "unanswered" });
 });
 
 test("a feed whose cursor is misspelt does not start again from its beginning", async (t) => {

@@ -44,6 +44,10 @@ func finalAnswers(t *testing.T, s sdk) {
 	d.want(place("north.final/bo/", 10), "record north.final/bo/")
 	d.want(escrow("north.final"), fmt.Sprint("escrow ", stake+20))
 
+	if answer := d.want(command("suspend", "north.final//", 0, harness.Patience), "record north.final//"); strings.Contains(answer, "// ") {
+		t.Errorf("a suspension with no request id got %q", answer)
+	}
+
 	stranger := c.Cluster
 	stranger.Token = "not-a-token"
 	denied := s.start(t, stranger)

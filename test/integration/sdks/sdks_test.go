@@ -39,6 +39,8 @@ var scenarios = []struct {
 	{"NoTokenWithoutProof", noTokenWithoutProof},
 	{"StopsGoFirst", stopsGoFirst},
 	{"PausedReader", pausedReader},
+	{"ThinLink", thinLink},
+	{"ReaderOutlivesItsList", readerOutlivesItsList},
 	{"FarAway", farAway},
 	{"BusyProgram", busyProgram},
 	{"BesideAProxy", besideAProxy},

@@ -46,6 +46,7 @@ func stopsGoFirst(t *testing.T, s sdk) {
 		serveNode.ServeHTTP(w, r)
 	}))}}
 	d := startBeside(t, s.with(fmt.Sprint("MAX_IN_FLIGHT=", maxInFlight)), []*puppet{p})
+	p.protocol.Store(14)
 
 	answers := make(chan string, 2*maxInFlight)
 	flood := func(verb string, count int) {
@@ -69,6 +70,7 @@ func stopsGoFirst(t *testing.T, s sdk) {
 		t.Fatal("the client has refused no call")
 	}
 	d.wantEveryStop()
+	d.want(command("exclude-until", "/north.ana/for-now", 0, harness.Patience), "entry /north.ana/for-now") // It must first ask for the protocol.
 }
 
 // A reader holds the node back for longer than any time-out of a call. It keeps its stream, and holds up nothing else.

@@ -10,18 +10,18 @@ import (
 func midUpgrade(t *testing.T, s sdk) {
 	const ana = "/north.ana/x"
 	cluster := puppets(t, acceptAll)
-	setProtocol := func(version uint32) {
-		for _, p := range cluster {
-			p.protocol.Store(version)
-		}
+	for _, p := range cluster {
+		p.protocol.Store(13)
 	}
-	setProtocol(13)
 	d := startBeside(t, s, cluster)
 	d.want(command("exclude-until", ana, 0, harness.Patience), "error invalid")
 	d.want(command("newest", ana, 0, harness.Patience), "error invalid")
 	d.want(command("remaining", puppetKey, 0, harness.Patience), "error invalid")
 	d.want(command("exclude", ana, 0, harness.Patience), "entry "+ana)
 
-	setProtocol(14)
-	d.want(command("exclude-until", ana, 0, harness.Patience), "entry "+ana)
+	// North has not heard that the upgrade has ended. On a slow machine, a hedge may have it answer for both regions.
+	cluster[1].protocol.Store(14)
+	harness.Await(t, "the word of the other region", func() error {
+		return harness.Mentions(d.ask(command("exclude-until", ana, 0, harness.Patience)), "entry "+ana)
+	})
 }

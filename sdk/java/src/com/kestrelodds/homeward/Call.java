@@ -54,7 +54,7 @@ final class Call<Q extends Message, R> {
   private Loop.Timer timer;
   private boolean finished;
 
-  Call(Session session, Options options, MethodDescriptor<Q, R> method, Q request, Effect effect) {
+  Call(Session session, Options options, MethodDescriptor<Q, R> method, Q request, Effect effect, Lane lane) {
     this.session = session;
     loop = session.loop;
     router = session.router;
@@ -62,7 +62,7 @@ final class Call<Q extends Message, R> {
     this.request = request;
     this.effect = effect;
     carrier = Carrier.of(method, request);
-    lane = Lane.of(carrier, request);
+    this.lane = lane;
     patience = options.patience;
     // It allows for the way to the nearest node. From farther than that, the other region may well be quicker.
     hedgeAfter = options.hedgeAfter.toNanos() + router.distance.nearest;

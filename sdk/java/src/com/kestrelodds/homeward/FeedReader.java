@@ -24,9 +24,10 @@ public final class FeedReader implements AutoCloseable {
   private static final Duration BEAT = Duration.ofMillis(50);
   /** How long any node may send nothing. */
   private static final Duration SILENCE = Duration.ofSeconds(3);
+  private static final Duration LISTEN_EVERY = Duration.ofMillis(250);
   /** Between one node's failure and the next node's turn. */
   private static final Duration PAUSE = Duration.ofMillis(100);
-  /** How long a second node has to answer, before a third is tried in its place. */
+  /** How long a second node may be silent, before a third is tried in its place. */
   private static final Duration HEDGE_LASTS = Duration.ofSeconds(1);
   /** A following reader goes back to its own region after this long. An error is likelier than a silence to come again. */
   private static final Duration AWAY_AFTER_SILENCE = Duration.ofSeconds(5);
@@ -105,12 +106,13 @@ public final class FeedReader implements AutoCloseable {
     session.forget(this);
   }
 
-  /** A following reader that hears nothing for a moment asks the other region too, and stays with whichever sends first. */
+  /** If a page is late it asks the other region too, and stays with whichever gives it first. To a follower, a moment is late. */
   private Reply<ReadFeedResponse> await() throws InterruptedException {
     long began = session.loop.now();
     Distance distance = session.router.distance;
     long longest = distance.orFirstPage(SILENCE);
-    long hedgeAt = request.getFollow() ? Math.max(hedgeAfter + distance.nearest, slack) : Long.MAX_VALUE;
+    long hedgeAt = Math.max(request.getFollow() ? hedgeAfter + distance.nearest : 2 * longest, slack);
+    long heardAt = 0;
     Optional<Visit> rival = Optional.empty();
     try {
       while (true) {
@@ -128,16 +130,19 @@ public final class FeedReader implements AutoCloseable {
           return reply;
         }
         long waited = session.loop.now() - began;
-        if (waited >= longest) {
+        heardAt = visit.wasHeard() ? waited : heardAt;
+        if (waited - heardAt >= longest) {
           String why = "silent for " + TimeUnit.NANOSECONDS.toMillis(longest) + " ms";
           return new Reply<>(null, Status.UNAVAILABLE.withDescription(why), Duration.ZERO);
         }
         if (waited >= hedgeAt) {
-          rival.ifPresent(Visit::leave);
-          rival = Optional.of(open(hedgeNode()));
+          if (rival.filter(Visit::wasHeard).isEmpty()) {
+            rival.ifPresent(Visit::leave);
+            rival = Optional.of(open(hedgeNode()));
+          }
           hedgeAt = waited + distance.orFirstPage(HEDGE_LASTS);
         }
-        changes.tryAcquire(Math.min(hedgeAt, longest) - waited, TimeUnit.NANOSECONDS);
+        changes.tryAcquire(Math.min(hedgeAt - waited, LISTEN_EVERY.toNanos()), TimeUnit.NANOSECONDS);
       }
     } finally {
       rival.ifPresent(Visit::leave);

@@ -15,6 +15,7 @@ import com.kestrelodds.homeward.v1.EntryReceipt;
 import com.kestrelodds.homeward.v1.GetBetRequest;
 import com.kestrelodds.homeward.v1.GetBetResponse;
 import com.kestrelodds.homeward.v1.GetStatusRequest;
+import com.kestrelodds.homeward.v1.GetStatusResponse;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.PayOutRequest;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
@@ -37,7 +38,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import java.time.Duration;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,8 +88,7 @@ public final class Homeward implements AutoCloseable {
   }
 
   public CompletableFuture<PlaceBetResponse> placeBetAsync(PlaceBetRequest bet) {
-    PlaceBetRequest named = bet.getRequestId().isEmpty() ? bet.toBuilder().setRequestId(newRequestId()).build() : bet;
-    return writeAsync(BetServiceGrpc.getPlaceBetMethod(), named);
+    return writeAsync(BetServiceGrpc.getPlaceBetMethod(), bet);
   }
 
   /**
@@ -101,8 +100,7 @@ public final class Homeward implements AutoCloseable {
   }
 
   public CompletableFuture<Receipt> cancelBetAsync(CancelBetRequest request) {
-    CancelBetRequest named = request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
-    return writeAsync(BetServiceGrpc.getCancelBetMethod(), named);
+    return writeAsync(BetServiceGrpc.getCancelBetMethod(), request);
   }
 
   /**
@@ -141,9 +139,7 @@ public final class Homeward implements AutoCloseable {
   }
 
   public CompletableFuture<Receipt> amendMarketAsync(AmendMarketRequest request) {
-    AmendMarketRequest named =
-        request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
-    return writeAsync(MarketServiceGrpc.getAmendMarketMethod(), named);
+    return writeAsync(MarketServiceGrpc.getAmendMarketMethod(), request);
   }
 
   /** Ends doubt about any market's key. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
@@ -200,8 +196,7 @@ public final class Homeward implements AutoCloseable {
   }
 
   public CompletableFuture<EntryReceipt> setAccountStatusAsync(SetAccountStatusRequest request) {
-    SetAccountStatusRequest named = request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
-    return writeAsync(AccountServiceGrpc.getSetAccountStatusMethod(), named);
+    return writeAsync(AccountServiceGrpc.getSetAccountStatusMethod(), request);
   }
 
   /** Sets a funded account's limit, or with no amount lifts it. A rise waits for a cooling-off. A missing request id is drawn. */
@@ -210,8 +205,7 @@ public final class Homeward implements AutoCloseable {
   }
 
   public CompletableFuture<EntryReceipt> setAccountLimitAsync(SetAccountLimitRequest request) {
-    SetAccountLimitRequest named = request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
-    return writeAsync(AccountServiceGrpc.getSetAccountLimitMethod(), named);
+    return writeAsync(AccountServiceGrpc.getSetAccountLimitMethod(), request);
   }
 
   /** Is {@link #resolveBet} for a key of {@code RECORD_KIND_ENTRY}: a deposit's, a withdrawal's, or a change of status or limit. */
@@ -238,7 +232,7 @@ public final class Homeward implements AutoCloseable {
   }
 
   public <Q extends Message, R> CompletableFuture<R> writeAsync(MethodDescriptor<Q, R> method, Q request) {
-    return start(method, request, Effect.WRITES);
+    return start(method, Kinds.withRequestId(request), Effect.WRITES);
   }
 
   /** Calls any method that changes nothing, such as {@code MarketServiceGrpc.getReadMarketMethod()}. It is never in doubt. */
@@ -277,16 +271,20 @@ public final class Homeward implements AutoCloseable {
       String why = method.getFullMethodName() + " is a stream, or is not safe to repeat: call it at one node, with a stock client";
       return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
     }
-    Call<Q, R> call = new Call<>(session, options, method, request, effect);
+    Call<Q, R> call = new Call<>(session, options, method, request, effect, Lane.of(Carrier.of(method, request), request));
     if (!session.gate.holdsBack(request)) {
       return session.start(call);
     }
-    return readAsync(ClusterServiceGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance())
+    Region first = options.firstFor(Key.of(method, request).startsAt());
+    return askStatus(first, call.lane)
+        .thenCompose(status -> ProtocolGate.isOld(status) ? askStatus(first.other(), call.lane) : CompletableFuture.completedFuture(status))
         .thenCompose(session.gate::pass).thenCompose(passed -> session.start(call));
   }
 
-  private static String newRequestId() {
-    return UUID.randomUUID().toString();
+  /** It takes the lane of the call that waits, so that a stop stays one. */
+  private CompletableFuture<GetStatusResponse> askStatus(Region first, Lane lane) {
+    return session.start(new Call<>(session, options.withRegion(first), ClusterServiceGrpc.getGetStatusMethod(),
+        GetStatusRequest.getDefaultInstance(), Effect.READS, lane));
   }
 
   private static boolean isSafeToRepeat(MethodDescriptor<?, ?> method) {

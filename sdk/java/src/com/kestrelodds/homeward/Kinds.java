@@ -1,5 +1,7 @@
 package com.kestrelodds.homeward;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import com.kestrelodds.homeward.v1.BetServiceGrpc;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.Receipt;
@@ -7,6 +9,8 @@ import com.kestrelodds.homeward.v1.RecordKind;
 import com.kestrelodds.homeward.v1.ResolveRequest;
 import io.grpc.MethodDescriptor;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 
 /** Which methods go with each kind of record. */
 final class Kinds {
@@ -33,5 +37,18 @@ final class Kinds {
       Map.entry("ResolveEntryRequest", RecordKind.RECORD_KIND_ENTRY),
       Map.entry("GetEntryRequest", RecordKind.RECORD_KIND_ENTRY));
 
+  /** A program that moves money must repeat its request id after a crash, and so must choose it. */
+  private static final Set<String> DRAW_IDS = Set.of("PlaceBetRequest", "CancelBetRequest", "SetMarketStatusRequest", "AmendMarketRequest",
+      "SetAccountStatusRequest", "SetAccountLimitRequest");
+
   private Kinds() {}
+
+  @SuppressWarnings("unchecked") // A builder makes its own message's type.
+  static <Q extends Message> Q withRequestId(Q request) {
+    if (!DRAW_IDS.contains(request.getDescriptorForType().getName())) {
+      return request;
+    }
+    FieldDescriptor id = request.getDescriptorForType().findFieldByName("request_id");
+    return request.hasField(id) ? request : (Q) request.toBuilder().setField(id, UUID.randomUUID().toString()).build();
+  }
 }

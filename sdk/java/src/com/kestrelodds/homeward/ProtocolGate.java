@@ -21,10 +21,15 @@ final class ProtocolGate {
     return !passed && usesNewFields(request);
   }
 
+  /** A node that is cut off may be behind, so it takes two to refuse a request. */
+  static boolean isOld(GetStatusResponse status) {
+    return status.getProtocol().getInForce() < FIELDS_SINCE;
+  }
+
   /** Fails unless the status lets such requests go. */
   CompletableFuture<Void> pass(GetStatusResponse status) {
-    int inForce = status.getProtocol().getInForce();
-    if (inForce < FIELDS_SINCE) {
+    if (isOld(status)) {
+      int inForce = status.getProtocol().getInForce();
       String why = "nothing was sent: the request needs protocol %d, and %d is in force: upgrade every node first";
       return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why.formatted(FIELDS_SINCE, inForce)));
     }

@@ -7,10 +7,12 @@ import com.kestrelodds.homeward.v1.ReadFeedResponse;
 import com.kestrelodds.homeward.v1.ReadFeedResponseOrBuilder;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One stream of the feed, at one node. It has a connection of its own, so that bets never queue behind a page. */
 final class Visit extends ClientCall.Listener<ReadFeedResponse> {
@@ -24,6 +26,7 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
   private final Runnable onChange;
   private final ManagedChannel channel;
   private final ClientCall<ReadFeedRequest, ReadFeedResponse> call;
+  private final AtomicBoolean heard = new AtomicBoolean();
   /** The pages that have come and not been taken, as one. */
   private ReadFeedResponse.Builder waiting;
   /** No more is asked for until that is taken. */
@@ -38,7 +41,7 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
     // In the caller's context, the end of whatever gRPC call it is serving would fail every visit.
     Context callers = Context.ROOT.attach();
     try {
-      call = channel.newCall(FeedServiceGrpc.getReadFeedMethod(), CallOptions.DEFAULT);
+      call = channel.newCall(FeedServiceGrpc.getReadFeedMethod(), CallOptions.DEFAULT.withStreamTracerFactory(new Ear()));
       call.start(this, new Metadata());
       call.request(1);
       call.sendMessage(request);
@@ -60,6 +63,11 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
       call.request(1);
     }
     return new Reply<>(page);
+  }
+
+  /** Whether any of a page has come since this was last asked. On a thin link, a whole one takes longer than a node may be silent. */
+  boolean wasHeard() {
+    return heard.getAndSet(false);
   }
 
   static int sizeOf(ReadFeedResponseOrBuilder page) {
@@ -93,5 +101,17 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
     Status why = trailers.containsKey(NEEDS) ? Status.INVALID_ARGUMENT.withDescription(status.getDescription()) : status;
     end = new Reply<>(null, why, trailers);
     onChange.run();
+  }
+
+  private final class Ear extends ClientStreamTracer.Factory {
+    @Override
+    public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+      return new ClientStreamTracer() {
+        @Override
+        public void inboundWireSize(long bytes) {
+          heard.set(true);
+        }
+      };
+    }
   }
 }
