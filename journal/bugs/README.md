@@ -61,6 +61,9 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [The release of an older bet made room under a loss limit](a-release-makes-room-under-a-loss-limit.md)
 - [A frozen customer could not exclude themselves](a-frozen-customer-cannot-exclude-themselves.md)
 - [An export dropped what it had no column for, and exited 0](an-export-drops-what-it-has-no-column-for.md)
+- [An export that went on in a new file after a kill had records twice](a-new-file-after-a-kill-repeats-records.md)
+- [TypeScript read a `Date` as 1970, and returned the wrong statement](typescript-reads-a-date-as-1970.md)
+- [A running export missed an early edit that kept its file's length](a-running-export-misses-an-early-edit.md)
 - [The first cursors of `export --from-now` pointed at the ledger's beginning](the-first-cursors-from-now-point-at-the-beginning.md)
 - [`books check` named causes that it did not know](books-check-names-the-wrong-cause.md)
 - [A frozen owner counts a bet in the period that has ended](a-frozen-owner-counts-a-bet-in-yesterday.md)
@@ -257,6 +260,10 @@ These, and all below, are mended.
 - [A file of deposits to new accounts needed a store](a-file-of-deposits-needs-a-store.md)
 - [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
 - [The line took waiting for work](the-line-takes-waiting-for-work.md)
+- [An exclusion with an end waited behind ordinary calls](a-dated-exclusion-is-not-a-stop.md)
+- [A reader of the feed on a thin link never got a page](a-reader-on-a-thin-link-gets-no-page.md)
+- [A Go reader of the feed never tried the nodes that its file left out](a-reader-never-tries-unlisted-nodes.md)
+- [The Go SDK retried on a connection that had stalled](go-retries-on-a-stalled-connection.md)
 - [With a region dead, a bet that was shed waited out its relay](a-shed-bet-waits-out-its-relay.md)
 - [A rebuild crawled beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
 - [A voter that had been vouched for was taken for a replaced machine](a-voter-that-went-back-needs-an-operator.md)
@@ -501,6 +508,9 @@ These, and all below, are mended.
 - [`books check` took money that was held up for money that was lost](books-check-takes-a-wait-for-a-loss.md)
 - [`books check` never ended with 512 shards, and was quadratic in debts](books-check-does-not-scale.md)
 - [In gRPC, one item with an unknown field ended its whole stream](an-unknown-field-ends-a-stream.md)
+- [The export's migration waited for ever, and left two reasons as numbers](a-migration-waits-in-silence.md)
+- [In Go, the longest `Patience` gave every call up at once](the-longest-patience-overflows.md)
+- [In TypeScript and Java, `write` drew no request id](write-draws-no-request-id.md)
 - [A statement's bounds lost their nanoseconds](a-statements-bounds-lose-their-nanoseconds.md)
 - [An amendment changed the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [A salvage takes a read that failed for a sign of another history](a-failed-read-passes-for-another-history.md)
