@@ -27,6 +27,7 @@ Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an accou
 | A reader of `export --from-now --cursors` [skipped records, or got the whole history](bugs/the-first-cursors-from-now-point-at-the-beginning.md) | Only if it died within its first page. Look for gaps in each market's positions |
 | An export that went on in a new file after a kill [had records twice](bugs/a-new-file-after-a-kill-repeats-records.md) | The old file's `.cursor` has `writing`. Keep only as many of its first bytes as `bytes` says, and likewise for its entries and halts |
 | TypeScript [read a statement from or until 1970](bugs/typescript-reads-a-date-as-1970.md) | Your program gave `since` or `before` as a `Date`. It now fails there |
+| A running export [missed an early edit to its file](bugs/a-running-export-misses-an-early-edit.md) | Start it again, and it says so |
 | `books check` [called a standing reversal undone, or blamed lost stakes for a lost reversal](bugs/books-check-names-the-wrong-cause.md) | Run it again with `--keys`, and compare that with what you paid by hand |
 | [Resent money passed a limit or an exclusion, or overdrew an account](bugs/resent-money-needs-no-loss.md), with no loss | An export's entries with `resent` set lie outside any hold |
 | [An earlier loss's file ended a later hold](bugs/an-old-file-ends-a-new-hold.md) | Only after two losses. Compare the second one's withdrawals and exclusions with your own records |
