@@ -53,7 +53,7 @@ func TestEveryOpenBugIsAKnownIssueAndHasATestThatFails(t *testing.T) {
 		}
 	}
 	// A failure that only the matrix can show needs no mark, if its section says so.
-	marked := slices.AppendSeq(findAll(issueHeading+`[^#]*\.ci/known-misses`, page), maps.Keys(marks(t, "(?:StillFails|Open)")))
+	marked := slices.AppendSeq(findAll(issueHeading+`[^#]*\.ci/known-misses`, page), maps.Keys(marks(t, "Open")))
 	slices.Sort(marked)
 	wantSame(t, "the Open pages", pages, "the names given to knownissue.Open", slices.Compact(marked))
 }
@@ -68,11 +68,11 @@ func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
 	pages := bugPages(t)[requirement]
 	table, _ := section(t, "docs/operating.md", "What the hardware must do")
 	wantSame(t, "the pages of requirements", pages, "those that docs/operating.md states", findAll(bugLink, table))
-	wantSame(t, "the pages of requirements", pages, "the names given to knownissue.Requirement", slices.Collect(maps.Keys(marks(t, "(?:BelowRequirement|Requirement)"))))
+	wantSame(t, "the pages of requirements", pages, "the names given to knownissue.Requirement", slices.Collect(maps.Keys(marks(t, "Requirement"))))
 }
 
 func TestEveryLimitIsStatedAndHasATestThatFails(t *testing.T) {
-	pages, marked := bugPages(t)[limit], marks(t, "(?:BeyondFaultModel|Limit)")
+	pages, marked := bugPages(t)[limit], marks(t, "Limit")
 	table, _ := section(t, promises, "The limits of the fault model")
 	wantSame(t, "the pages of limits", pages, "those that "+promises+" states", findAll(bugLink, table))
 	wantSame(t, "the pages of limits", pages, "the names given to knownissue.Limit", slices.Collect(maps.Keys(marked)))
