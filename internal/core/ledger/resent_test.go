@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func resentWithdrawal(id string, amount int64) schema.Request {
@@ -42,5 +43,19 @@ func TestAResentWithdrawalCountsAChargeThatIsInFlight(t *testing.T) {
 	d.Decide(&charge, 1)
 	if got := [2]schema.Reason{ledger.HoldOf(d).WhyUnacceptable(&fits, 1), ledger.HoldOf(d).WhyUnacceptable(&tooMuch, 1)}; got != [2]schema.Reason{0, schema.InsufficientFunds} {
 		t.Errorf("got the reasons %v", got)
+	}
+}
+
+// The payout was first credited yesterday, and nothing that is left says so.
+func TestAPayoutFromAnEarlierPeriodMakesNoRoomWhenItIsResent(t *testing.T) {
+	known := knownissue.Open(t, "a-resent-payout-counts-in-a-later-period")
+	r, yesterday, today := newReplica(), schema.Day+1, 2*schema.Day+1
+	r.want(t, 0, setLimit("l", schema.LossLimit, schema.Daily, 100), yesterday)
+	r.Funds.SetReconciling(true)
+	credit := chargeOf("win", 2000)
+	credit.Tagged, credit.BetRequestID = schema.KindPayoutCredit, ""
+	r.want(t, 0, credit, today)
+	if left := r.Funds.Limits(ana, func() schema.Micros { return today })[0].Left(); left != 100 {
+		known.Miss(left == 2100, "the limit of 100 leaves %d", left)
 	}
 }

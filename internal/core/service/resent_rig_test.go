@@ -255,6 +255,15 @@ func TestATrueFileAlwaysGoesThroughAndLeavesEveryBalanceAsItWas(t *testing.T) {
 			for _, account := range deskAccounts[:3] {
 				d.try(cashier(schema.Deposit, account, "", 200))
 			}
+			if seed%2 == 0 { // The closes survive, so only corrections can overdraw an escrow.
+				for range 25 {
+					d.trade()
+				}
+				for _, market := range deskMarkets {
+					d.try(schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market}, Status: schema.Closed})
+				}
+				sound = [2]int{len(d.owners[0].kept), len(d.owners[1].kept)}
+			}
 			for range 2 {
 				for range 20 + d.dice.IntN(30) {
 					d.trade()
@@ -271,7 +280,23 @@ func TestATrueFileAlwaysGoesThroughAndLeavesEveryBalanceAsItWas(t *testing.T) {
 			}
 		})
 	}
-	if t.Log(excused); !testing.Short() && len(excused) != 3 {
-		t.Errorf("the rule let through only these kinds: %v", excused)
+	if t.Log(excused); !testing.Short() && min(excused[schema.KindPayout], excused[schema.KindCashier]) < 30 {
+		t.Errorf("the histories seldom needed the rule: %v", excused)
 	}
+}
+
+// Chance seldom draws this. Both logs lose a stake, and the payout that spent it is rebuilt.
+func TestAResentReleaseOverdrawsAMarketThatHasLostStakes(t *testing.T) {
+	r, _ := newLosingRig(t)
+	r.settle(cashier(schema.Deposit, "south.bo", "d", 40))
+	sound, lost := len(r.owners[1].kept), onSouth(fundedBet("lost", 40))
+	lost.Account = "south.bo"
+	r.settle(lost, onSouth(payout(ana, "p", 80)))
+	r.cutSouthTo(sound)
+	r.comeToRest()
+	r.endHalts()
+	release := partOf(onSouth(fundedBet("first", 50)), 10)
+	r.insist(resent(release))
+	r.wantBalance(1000 - 50 + 80 + 10)
+	r.audit()
 }
