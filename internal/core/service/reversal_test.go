@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -90,4 +91,30 @@ func TestWhatALossLeavesOfAReversal(t *testing.T) {
 			t.Errorf("%s: got %s", name, got)
 		}
 	}
+}
+
+func TestADepositThatMayOnlySeemToPayADebtWaitsForTheHeldStake(t *testing.T) {
+	for outcome, want := range map[schema.Outcome]string{schema.Accepted: "accepted", schema.Rejected: "frozen"} {
+		r, paid, exclusion := newFundsRig(t), payout(ana, "p", 60), freeze(ana, "self")
+		r.call(fundedBet("b", 60))
+		r.call(paid)
+		r.call(southDebit("open", 90))
+		r.want("the reversal", r.call(reversal("r", paid)), "accepted")
+		exclusion.Status = schema.Excluded
+		r.call(exclusion)
+		r.want("a deposit", r.call(cashier(schema.Deposit, ana, "d", 10)), "waits")
+		r.call(settle(southDebit("open", 90), outcome))
+		r.want("once the bet is decided", r.told["d"], want)
+	}
+}
+
+// A replica of protocol 14 would take the entry for the end of the freeze.
+func TestAFrozenAccountIsExcludedOnlyUnderProtocol15(t *testing.T) {
+	r, inForce, exclusion := newFundsRig(t), protocol.Version(14), freeze(ana, "self")
+	r.cfg.Protocol, exclusion.Status = func() protocol.Version { return inForce }, schema.Excluded
+	r.call(freeze(ana, "inquiry"))
+	r.want("during the upgrade", r.call(exclusion), "undecided")
+	inForce++
+	r.want("after it", r.call(exclusion), "accepted")
+	r.want("the status", r.service.ledger.Funds.Account(ana).Status, schema.Frozen)
 }
