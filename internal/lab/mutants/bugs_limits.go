@@ -20,6 +20,26 @@ var limitsBugs = []bug{
 		"rec.refunds == 0",
 	},
 	{
+		"Limits: give back a release that no count has", "core/ledger/released_debit.go",
+		" || s.Tagged == schema.KindReleaseCredit && s.refunds != 0",
+		"",
+	},
+	{
+		"Limits: let winnings pass a limit of zero", "core/schema/limits.go",
+		"if limit == 0 {",
+		"if limit < 0 {",
+	},
+	{
+		"Limits: let a deposit pass for the payment of a false debt", "core/ledger/draft_funds.go",
+		"a.refundsMayCover(1-amount)",
+		"a.held < 0",
+	},
+	{
+		"Limits: let an exclusion end a freeze", "core/ledger/account.go",
+		"!joins || a.status != schema.Frozen",
+		"!joins || a.status != 0",
+	},
+	{
 		"Limits: keep a rise that a cut has cancelled", "core/ledger/limits.go",
 		"ls[i].amount, ls[i+1].used = amount, 0",
 		"ls[i].amount = amount",
@@ -78,13 +98,17 @@ var limitsBugs = []bug{
 
 func init() {
 	maps.Copy(caughtBy, map[string]tests{
-		"Limits: give back a debit that no count has":            {"core/ledger", "TestARefundGivesRoom"},
-		"Limits: judge by a clock that no majority agrees with":  {"lab/sim", "TestAWrongClockDelays"},
-		"Limits: count a bet by a clock that was frozen":         {"lab/sim", "TestAnOwnerThatWasFrozenCountsNo"},
-		"Limits: place a bet after the day of its debit":         {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
-		"Limits: check a debit's day by a clock that was frozen": {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
-		"Limits: reject a bet by a clock that was frozen":        {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
-		"Limits: trust a frozen clock in the last of a day":      {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
-		"Limits: begin a cooling-off by a clock that was frozen": {"lab/sim", "TestAnOwnerThatWasFrozenShortens"},
+		"Limits: give back a release that no count has":              {"core/ledger", "TestAReleaseGivesRoom"},
+		"Limits: let winnings pass a limit of zero":                  {"core/ledger", "TestALossLimitOfZero"},
+		"Limits: let a deposit pass for the payment of a false debt": {"core/service", "TestADepositThatMayOnlySeem"},
+		"Limits: let an exclusion end a freeze":                      {"core/ledger", "TestAFrozenCustomerIsExcluded"},
+		"Limits: give back a debit that no count has":                {"core/ledger", "TestARefundGivesRoom"},
+		"Limits: judge by a clock that no majority agrees with":      {"lab/sim", "TestAWrongClockDelays"},
+		"Limits: count a bet by a clock that was frozen":             {"lab/sim", "TestAnOwnerThatWasFrozenCountsNo"},
+		"Limits: place a bet after the day of its debit":             {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
+		"Limits: check a debit's day by a clock that was frozen":     {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
+		"Limits: reject a bet by a clock that was frozen":            {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
+		"Limits: trust a frozen clock in the last of a day":          {"lab/sim", "TestAFrozenOwnerOfAnotherShard"},
+		"Limits: begin a cooling-off by a clock that was frozen":     {"lab/sim", "TestAnOwnerThatWasFrozenShortens"},
 	})
 }

@@ -19,9 +19,10 @@ const (
 // allowance is one of an account's limits at some time. The referee works each out afresh from the whole statement.
 type allowance struct {
 	schema.Limit
-	counted []*posting // The entries of the period that follow the limit's first change.
-	risen   bool       // Its amount is that of a rise.
-	before  int64      // The amount before that.
+	counted []*posting          // The entries of the period that follow the limit's first change.
+	debited map[schema.Key]bool // The keys of all the debits among those, refunded or not.
+	risen   bool                // Its amount is that of a rise.
+	before  int64               // The amount before that.
 }
 
 // passes reports whether an amount would take a count past a limit. Zero allows nothing, whatever has been won.
@@ -42,13 +43,16 @@ func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
 		debited[line.Key] = line.Kind() == schema.KindDebit
 		name := 10*int(line.LimitKind) + int(line.LimitPeriod)
 		if line.Op == schema.SetAccountLimit && byName[name] == nil && !line.Lifts {
-			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}}
+			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}, debited: map[schema.Key]bool{}}
 		}
 		if a := byName[name]; a != nil {
 			a.change(&line.Record)
 		}
 		for _, a := range byName {
-			if line.gain() != 0 && periodHolding(a.Period, line.DecidedAt) == periodHolding(a.Period, at) {
+			if periodHolding(a.Period, line.DecidedAt) != periodHolding(a.Period, at) {
+				continue
+			}
+			if a.debited[line.Key] = debited[line.Key]; line.gain() != 0 {
 				a.count(line.posting, debited)
 			}
 		}
@@ -84,7 +88,6 @@ func (a *allowance) change(rec *schema.Record) {
 // count takes the keys of all the statement's debits so far.
 func (a *allowance) count(p *posting, debited map[schema.Key]bool) {
 	released := schema.Key{Market: p.Market, Account: p.Account, RequestID: p.BetRequestID, Tagged: schema.KindDebit}
-	isReleased := func(debit *posting) bool { return debit.Key == released }
 	switch kind := p.Kind(); {
 	case a.Kind == schema.DepositLimit:
 		if p.Op == schema.Deposit {
@@ -96,7 +99,7 @@ func (a *allowance) count(p *posting, debited map[schema.Key]bool) {
 		if i := slices.IndexFunc(a.counted, func(debit *posting) bool { return debit.Key == p.As(schema.KindDebit) }); i >= 0 {
 			a.Used, a.counted = a.Used-p.Amount, slices.Delete(a.counted, i, i+1)
 		}
-	case kind == schema.KindReleaseCredit && debited[released] && !slices.ContainsFunc(a.counted, isReleased): // Its bet is from before the count.
+	case kind == schema.KindReleaseCredit && debited[released] && !a.debited[released]: // Its bet is from before the count.
 	case a.Kind == schema.LossLimit && kind != schema.KindCashier:
 		a.Used -= p.gain()
 	}
