@@ -13,7 +13,7 @@ A test now reports its miss by a call, which takes a ceiling, and goes on. Any o
 
 Some ceilings are only a count. Where a stall lasts for as long as the test watches, its length says nothing. The counts leave room for chance, at two to four times what we saw.
 
-Playing every seed found [two misses that had been hidden](pairs-miss-the-limits.md#what-the-marks-hid), and no breach of safety.
+Playing every seed found [misses that had been hidden](pairs-miss-the-limits.md#what-the-marks-hid), and no breach of safety.
 
 ## Test
 `TestOnlyMissesWithinTheCeilingsAreExcused`.

@@ -77,7 +77,7 @@ func TestANodeThatWasCutOffDrivesNoShardFromItsNeighbour(t *testing.T) {
 	}
 	t.Parallel()
 	calledSlow := false
-	for seed := range uint64(16) {
+	for seed := uint64(0); seed < 16 || !calledSlow && seed < 160; seed++ { // Few timings have it, and any change deals them anew.
 		c := newCluster(drawShape(newDice(10025628)), newDice(seed), nil)
 		c.requireRest()
 		w := newWorkload(c)

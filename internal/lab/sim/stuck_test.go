@@ -102,7 +102,7 @@ func TestBetsGoOnWhileIndexesAreStuckInTurn(t *testing.T) {
 		t.Skip("long")
 	}
 	t.Parallel()
-	trial, began := stickIndexesInTurn()
+	trial, began := stickIndexesInTurn(700 * ms)
 	trial.wantBetsSince(t, began, 12) // With no memory of which were stuck, one shard moved 31 times.
 }
 
@@ -111,16 +111,18 @@ func TestShardsDoNotChaseIndexesThatAreStuckInTurn(t *testing.T) {
 		t.Skip("long")
 	}
 	t.Parallel()
-	known := knownissue.Open(t, "shards-tour-disks-that-all-crawl")
-	trial, began := stickIndexesInTurn()
-	trial.wantBetsSince(t, began, 12)
-	if moves := slices.Max(trial.moves); moves > 4 {
-		known.Miss(moves <= 9, "a shard moved %d times", moves)
-	}
+	known := knownissue.Open(t, "shards-tour-disks-that-all-crawl").Times(8)
+	searchForAMiss(t, known, 0, 8, func(t *testing.T, timing uint64) {
+		trial, began := stickIndexesInTurn(700*ms + time.Duration(timing)*ms)
+		trial.wantBetsSince(t, began, 12)
+		if moves := slices.Max(trial.moves); moves > 4 {
+			known.Miss(moves <= 9, "a shard moved %d times", moves)
+		}
+	})
 }
 
 // stickIndexesInTurn plays a minute in which each index is stuck for six seconds in seven, a little after its neighbour.
-func stickIndexesInTurn() (_ *trial, began time.Duration) {
+func stickIndexesInTurn(lag time.Duration) (_ *trial, began time.Duration) {
 	trial := newTrialWithSmallIndex(Layout{2, 1})
 	for i, n := range slices.Concat(trial.site(topology.North), trial.site(topology.South)) {
 		var stop func()
@@ -128,7 +130,7 @@ func stickIndexesInTurn() (_ *trial, began time.Duration) {
 			trial.after(6*time.Second, stopIndex(n))
 			trial.after(7*time.Second, stop)
 		}
-		trial.after(time.Duration(i)*700*ms, stop)
+		trial.after(time.Duration(i)*lag, stop)
 	}
 	began = trial.now
 	trial.runFor(time.Minute)
