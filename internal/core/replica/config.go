@@ -48,8 +48,8 @@ type Config struct {
 	CoolingOff func() time.Duration
 	// Gathering, if set, reports whether new requests should wait to be forwarded with others in a later turn.
 	Gathering func() bool
-	// Ownerless, if set, reports whether the node knows of no owner of a shard.
-	Ownerless func(topology.ShardID) bool
+	// Stopped, if set, reports whether the node knows of no owner of a shard, or of one that is blocked. See Wait.OwnerIsBlocked.
+	Stopped func(topology.ShardID) (ownerless, blocked bool)
 }
 
 // atWitness reports whether this replica is in the third site, which counts differently for release, and trims its log.

@@ -11,7 +11,7 @@ import (
 // write out. So it is set aside: it waits as before, and its caller gets a notice ahead of the answer. It is set aside when it waits for
 //
 //   - a store,
-//   - an account's shard that has no owner,
+//   - an account's shard that has no owner, or refuses all bets,
 //   - its account's earlier bets to be refunded, or
 //   - a debit that has itself been set aside.
 //
@@ -55,7 +55,7 @@ func setAsideWaiting(c *calls, keys ...schema.Key) {
 
 // setAsideIfStopped takes a call that is about to wait for its account's shard.
 func setAsideIfStopped(c *calls, q *queued) {
-	if ownerless := c.payments.ownerless; ownerless != nil && ownerless(c.host.shardOf(q.Request.Account)) {
+	if ownerless, blocked := c.payments.stateOf(c.host.shardOf(q.Request.Account)); ownerless || blocked {
 		setAside(c, q)
 	}
 }

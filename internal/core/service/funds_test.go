@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/message"
@@ -287,6 +288,27 @@ func TestAHaltStopsWithdrawalsAndNoDepositOrFreeze(t *testing.T) {
 	r.want("a withdrawal", r.call(cashier(schema.Withdraw, ana, "w", 1)), "undecided")
 	r.want("a deposit", r.call(cashier(schema.Deposit, ana, "d", 1)), "accepted")
 	r.want("a freeze", r.call(freeze(ana, "f")), "accepted")
+}
+
+func TestNoMoneyLeavesAMarketForAShardThatRefusesBets(t *testing.T) {
+	r := newFundsRig(t)
+	bet := fundedBet("b", 10)
+	bet.Account = "south.bo"
+	r.call(bet)
+	r.southSays(recorded(schema.Accepted))
+	r.want("the bet", r.told["b"], "accepted")
+	r.forSouth = nil
+
+	blocked := true
+	r.service.calls.payments.stopped = func(id topology.ShardID) (bool, bool) { return false, blocked && id == southShard }
+	r.want("its release", r.call(releaseOf(bet)), "undecided")
+	r.wait(time.Second)
+	r.want("errands for that shard", len(r.forSouth), 0)
+
+	blocked = false
+	r.call(releaseOf(bet))
+	r.southSays(recorded(schema.Accepted))
+	r.want("its release, once the shard has room", r.told["b"], "accepted")
 }
 
 func TestAccountsAndUnpaidMarketsAreBounded(t *testing.T) {

@@ -36,7 +36,7 @@ type payments struct {
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
 	metLimits bool          // Some debit has been provisional.
 
-	ownerless func(topology.ShardID) bool // See Config.Ownerless.
+	stopped func(topology.ShardID) (ownerless, blocked bool) // See Config.Stopped.
 }
 
 // asking is what a queued call keeps while it waits for its account's shard. Its request stays in its slab.
@@ -57,6 +57,14 @@ func (a *asking) resume(q *queued, now lease.Instant) *queued {
 // needsAccount reports whether a request must hear from another shard before it can be decided.
 func (c *calls) needsAccount(req *schema.Request) bool {
 	return req.NeedsDebit() && !c.host.staysHere(req) || req.NeedsAccount()
+}
+
+// stateOf says why an account's shard will not answer soon, if the node knows.
+func (p *payments) stateOf(shard topology.ShardID) (ownerless, blocked bool) {
+	if p.stopped == nil {
+		return false, false
+	}
+	return p.stopped(shard)
 }
 
 func (p *payments) idle() bool { return p.asking.open()+p.crediting.calls.Len()+len(p.ahead) == 0 }

@@ -12,6 +12,7 @@ var (
 	tooManyAccounts = &Refusal{Code: call.Overloaded, Detail: "this account's shard has as many funded accounts as it may: raise max_accounts"}
 	marketBehind    = &Refusal{Code: call.Unavailable, Detail: "the market's shard has yet to decide earlier bets that were paid for: see `homeward status`, and send this again"}
 	accountBehind   = &Refusal{Code: call.Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
+	accountBlocked  = &Refusal{Code: call.Unavailable, Detail: "the account's shard takes no money just now: see `homeward status`, and send this again"}
 	haltedAccount   = &Refusal{Code: call.Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
 	fundsOnHold     = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, nothing is deposited or withdrawn until the operator has run `homeward books resend`: send this again"}
 	payoutOnItsWay  = &Refusal{Code: call.Unavailable, Detail: "the payout has yet to reach its account: send this again"}
@@ -60,8 +61,16 @@ func marketKeepsUp(sv *Service, req *schema.Request) *Refusal {
 	return unless(sv.sweeper.keepsUp(req.Market), marketBehind)
 }
 
+// accountKeepsUp sends no new credit to a shard that refuses bets. If its disks are full, each would spend the room that is kept for resolves.
 func accountKeepsUp(sv *Service, req *schema.Request) *Refusal {
-	return unless(!req.MovesFunds() || sv.sweeper.keepsUp(req.Account), accountBehind)
+	if !req.MovesFunds() {
+		return nil
+	}
+	shard := sv.shardOf(req.Account)
+	if _, blocked := sv.calls.payments.stateOf(shard); blocked && shard != sv.cfg.Shard {
+		return accountBlocked
+	}
+	return unless(sv.sweeper.keepsUp(req.Account), accountBehind)
 }
 
 // mayReverse counts a closed market that is to hold funded money again as a new one, since it comes back into memory.

@@ -82,7 +82,7 @@ func New(r *replica.Replica) *Service {
 	sv := &Service{replica: view, cfg: view.Config(), out: view.Effects(), ledger: view.Ledger()}
 	sv.calls = newCalls(sv.cfg.Self, sv.cfg.Shard, view, sv, sv.ledger, view.StoredLog(), sv.out)
 	sv.calls.forwarder.serial = sv.cfg.Seed
-	sv.calls.inForce, sv.calls.payments.ownerless = sv.cfg.Protocol, sv.cfg.Ownerless
+	sv.calls.inForce, sv.calls.payments.stopped = sv.cfg.Protocol, sv.cfg.Stopped
 	sv.asked.kind = askedErrands
 	r.Listen(listener{sv})
 	return sv
