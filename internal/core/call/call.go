@@ -1,6 +1,8 @@
 package call
 
 import (
+	"time"
+
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -15,6 +17,8 @@ type Call struct {
 	// Doubted marks a write whose token may have been revoked. It gets the record that its key
 	// already has at this node, if there is one. It makes none, and never leaves the node.
 	Doubted bool
+	// Patience, unless it is zero, is how long a proxy waits for the answer. Only the line looks at it.
+	Patience time.Duration
 }
 
 // Progress is set by the replica that holds a call. One that moves funds goes through its queue several times.

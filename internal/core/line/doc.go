@@ -19,7 +19,7 @@
 //   - a write never waits behind those of another shard or another priority, so no flood of bets holds up a stop;
 //   - a write that waits for anything but its shard's work, such as a store or an owner, holds no place;
 //   - each token can have an equal share of a shard, whatever it has sent before, and one market's surge leaves half of that to the token's other markets;
-//   - a write is refused only if about [Longest] of work is ahead of it in its own queue, and then at once.
+//   - a write is refused only if about [Longest] of work is ahead of it in its own queue, or half of its caller's patience, and then at once.
 //
 // It assumes that every write which leaves is answered, one way or another. It stores nothing.
 package line

@@ -36,7 +36,7 @@ func (q *queue) answersIn(d time.Duration) int {
 }
 
 func (q *queue) floods(now time.Duration) bool {
-	return q.waiting > q.answersIn(min(max(floodRate*q.wait(now), leastFlood), mostMild))
+	return now < q.cutUntil || q.waiting > q.answersIn(min(max(floodRate*q.wait(now), leastFlood), mostMild))
 }
 
 // forWait returns the places that the queue has for its wait in the line.

@@ -92,6 +92,10 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 		g.resize(l.now, l.borrowers, l.supply.Allowance)
 	}
 	q := g.queueFor(label.Token, kind{write.Request.Op, alone && label.Vital}, xxh3.HashString(write.Request.Book()))
+	if write.Patience != 0 && q.outlasts(write.Patience, l.now) {
+		q.cutUntil = l.now + g.horizon()
+		return g.refusal(q.askBack(l.now))
+	}
 	if q.full() {
 		return g.refusal(q.askBack(l.now))
 	}
@@ -109,7 +113,8 @@ func (l *Line) Close() { l.closing = true }
 func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*call.Slab, *call.Answer)) []*call.Slab {
 	l.now, l.borrowers = now, 0
 	for _, g := range l.open {
-		if g.unanswered() > g.earned()+unproven/len(l.gates) && !g.stopped(now) {
+		// Those that do not count may each take the whole loan, so none may need more than its part of that.
+		if g.unanswered() > g.earned()+loanOf(len(l.gates), g.overloaded) && !g.stopped(now) {
 			l.borrowers++
 		}
 	}

@@ -323,6 +323,21 @@ func TestWritesThatAreSetAsideUseNoPlaceAndNoCredit(t *testing.T) {
 	wantAll(t, c, usualPath+ms)
 }
 
+func TestAWriteThatItsProxyWouldGiveUpOnIsRefusedAtOnce(t *testing.T) {
+	each(t, []int{5000, 50_000}, func(t *testing.T, capacity int) {
+		m := newModel(capacity, usualPath)
+		behindAProxy := func(c *client) { c.patience = time.Second }
+		calm := m.run(time.Second, bets(capacity/2).with(behindAProxy))
+		m.run(3*time.Second, bets(3*capacity).with(behindAProxy)) // A surge begins with a long queue.
+		surge := m.run(3*time.Second, bets(3*capacity).with(behindAProxy))
+		m.drain()
+		wantAll(t, calm, usualPath+ms)
+		if t.Log(surge); surge.longest > time.Second || surge.decided < 3*capacity*9/10 {
+			t.Error("want 90% of capacity decided, and all of those within 1s")
+		}
+	})
+}
+
 func TestStreamsShareTheirTokensAllowance(t *testing.T) {
 	for name, c := range map[string]struct{ streams, ofToken, ofStream, want int }{
 		"alone":                         {1, 0, 0, 1000},

@@ -68,6 +68,7 @@ type client struct {
 	far      bool // It stands for another entrance: it has a window of its own, and its answers take farther longer.
 	credits  bool // See keepingToCredits.
 	mostOpen int  // See keepingOpen.
+	patience time.Duration
 	model    *model
 	grant    int
 
@@ -170,7 +171,7 @@ func (m *model) offer(c *client) {
 		c.heldBack++
 		return
 	}
-	sent := call.Call{Ticket: call.Ticket{Caller: c, Tag: uint64(m.now)}}
+	sent := call.Call{Ticket: call.Ticket{Caller: c, Tag: uint64(m.now)}, Patience: c.patience}
 	sent.Request.Op, sent.Request.Market = c.op, modelMarkets[market]
 	label := call.Label{Slot: market % modelShards, Token: c.token, Class: call.Class{Priority: c.priority, Vital: c.priority == call.Stop}}
 	if m.Join(&sent, label, c.alone) != nil {

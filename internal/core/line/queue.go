@@ -67,6 +67,8 @@ type queue struct {
 	slabs   fifo.Queue[waitingSlab]
 	usedAt  time.Duration
 	backAt  time.Duration // When the last write that it refused should come back.
+	// cutUntil is a horizon after it last refused a write for its caller's patience. Its line is then too short to show a flood.
+	cutUntil time.Duration
 }
 
 // kind parts a token's writes of one priority, so that a flood of one kind holds up no other.
@@ -139,6 +141,13 @@ func (q *queue) room() int {
 
 // full reports whether the queue's next write must be refused.
 func (q *queue) full() bool { return q.gate.waiting >= q.gate.room && q.waiting >= q.room() }
+
+// outlasts reports whether a write would spend over half of its caller's patience in the queue. It would then be answered to
+// nobody, and sent again. Once all are, the copies alone keep the line long.
+func (q *queue) outlasts(patience, now time.Duration) bool {
+	most := min(patience/2, Longest)
+	return q.wait(now) > most || time.Duration(q.waiting)*Longest > time.Duration(q.room())*most
+}
 
 // noteLines comes at the end of every Advance. It leaves a calm gate's queues alone, since each would be a cache miss.
 func (g *gate) noteLines(now time.Duration) {

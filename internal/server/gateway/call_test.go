@@ -83,6 +83,25 @@ func TestJSONOverHTTP2AndCompressed(t *testing.T) {
 	}
 }
 
+func TestAProxysPatienceReachesTheLine(t *testing.T) {
+	h := start(t, hold)
+	var h2c http.Protocols
+	h2c.SetUnencryptedHTTP2(true)
+	for _, client := range []*http.Client{http.DefaultClient, {Transport: &http.Transport{Protocols: &h2c}}} {
+		for header, want := range map[string]time.Duration{"1000": time.Second, "soon": 0} {
+			answered := make(chan response)
+			go func() {
+				answered <- h.do(client, "POST", homewardv1connect.BetServicePlaceBetProcedure, placeJSON, "Authorization", "Bearer "+token, "Homeward-Patience-Ms", header)
+			}()
+			c := h.takeHeld(1)[0]
+			c.Caller.Answer(c.Tag, accept(&c.Request))
+			if wantJSON(t, <-answered, placedOut); c.Patience != want {
+				t.Errorf("%q became %v", header, c.Patience)
+			}
+		}
+	}
+}
+
 func TestRequestsReachTheBackendWhole(t *testing.T) {
 	seen := make(chan schema.Request, 1)
 	h := start(t, func(r *schema.Request) *call.Answer { seen <- *r; return accept(r) })

@@ -62,7 +62,7 @@ func (s session) Offer(head *h2.Head, reply h2.Reply) h2.Call {
 	}
 	a, d := o.account, directCalls.Get().(*directCall)
 	d.offer, d.reply = o, reply
-	d.exchange = exchange{server: s.server, conn: s.conn, token: o.token, account: a, payer: &a.memory, refs: 1, arrived: time.Now(), traceparent: o.plain.traceparent}
+	d.exchange = exchange{server: s.server, conn: s.conn, token: o.token, account: a, payer: &a.memory, refs: 1, arrived: time.Now(), traceparent: o.plain.traceparent, patience: o.plain.patience}
 	if a.barred() || !d.exchange.take(o.plain.cost(), forRequests) {
 		return nil
 	}

@@ -37,6 +37,7 @@ type exchange struct {
 	answer     []byte
 	answerCost int64
 	sendErr    error
+	patience   time.Duration // See call.Call.
 	// sendTimeout is how long the client may leave a message unread.
 	sendTimeout time.Duration
 
@@ -56,7 +57,7 @@ func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{})
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{ResponseWriter: w, server: s, conn: r.Context().Value(connKey{}).(*conn), request: r, refs: 1, sendTimeout: s.limits.sendTimeout}
 	x.arrived = time.Now()
-	x.traceparent = r.Header.Get("Traceparent")
+	x.traceparent, x.patience = r.Header.Get("Traceparent"), plainTimeout(r.Header.Get("Homeward-Patience-Ms"), time.Millisecond)
 	if token, _ := s.findToken(r.Header.Get("Authorization")); token != nil {
 		x.account = s.usage.accountOf(token)
 	}

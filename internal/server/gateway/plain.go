@@ -18,7 +18,7 @@ import (
 // Connect's: a POST of one message, not compressed. That is all that a directCall speaks.
 type plainCall struct {
 	format                     *format
-	timeout                    time.Duration // Zero if there is none.
+	timeout, patience          time.Duration // Zero if there is none.
 	authorization, traceparent string
 	headerBytes                int
 }
@@ -31,7 +31,7 @@ const maxPlainHeaderBytes = 4 << 10
 // readPlainCall reports whether a request is a plain call. It is not if it has any header of
 // the two protocols that is not known here, or if it repeats one that counts.
 func readPlainCall(head *h2.Head) (c plainCall, ok bool) {
-	var contentType, grpcTimeout, connectTimeout string
+	var contentType, grpcTimeout, connectTimeout, patience string
 	c.headerBytes = len(head.Authority)
 	for _, field := range head.Fields {
 		c.headerBytes += int(field.Size())
@@ -46,6 +46,8 @@ func readPlainCall(head *h2.Head) (c plainCall, ok bool) {
 			ok = setOnce(&grpcTimeout, value)
 		case "connect-timeout-ms":
 			ok = setOnce(&connectTimeout, value)
+		case "homeward-patience-ms":
+			ok = setOnce(&patience, value)
 		case "connect-protocol-version":
 			ok = value == "1"
 		case "content-encoding", "grpc-encoding":
@@ -60,7 +62,7 @@ func readPlainCall(head *h2.Head) (c plainCall, ok bool) {
 		}
 	}
 
-	c.format = formats[mediaType(contentType, callTypes)]
+	c.format, c.patience = formats[mediaType(contentType, callTypes)], plainTimeout(patience, time.Millisecond)
 	switch {
 	case head.Method != http.MethodPost, c.format == nil, c.headerBytes > maxPlainHeaderBytes:
 		return c, false
