@@ -253,6 +253,8 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [Payouts spent a full shard's room for resolves](payouts-spend-the-room-for-resolves.md)
+- [The line held writes for longer than their proxy waited](the-line-outlasts-its-proxy.md)
 - [A short burst handed a shard to another token's flood](a-short-burst-hands-a-shard-to-a-flood.md)
 - [A cancel overtook its own bet in the line](a-cancel-overtakes-its-bet.md)
 - [A reversal let huge bets fill a market's escrow](a-reversal-lets-huge-bets-fill-the-escrow.md)

@@ -30,6 +30,7 @@ A window is meant to bound the work that queues for a shard. It counted every un
 
 ## Test
 `TestWritesThatWaitForAStoppedShardHoldUpNoOthers`, `TestNoNoticeCrossesALinkBeforeItsProtocol`, `TestARetryThatWaitsForAStoreIsSetAside` and `TestWritesThatAreSetAsideUseNoPlaceAndNoCredit`.
+The fix at first stopped a node that had no ledger when a notice came. The simulator found that at seed 772000, and `TestAReplicaWithNoLedgerIgnoresANotice` shows it.
 
 ## Cost
 A funded bet's account is hashed once more. After an outage of over 400 ms, the new owner gets the last 2 s of writes at once, up to 262,144 from each replica.

@@ -45,8 +45,9 @@ func setAsideRef(c *calls, ref call.Ref) {
 }
 
 // setAsideWaiting is for the calls that wait here for a record, while the owner has their request.
+// None does if the replica has no ledger, as when a notice for its node's last boot finds it with an empty disk.
 func setAsideWaiting(c *calls, keys ...schema.Key) {
-	for i := range keys {
+	for i := 0; i < len(keys) && c.waiting.open > 0; i++ {
 		for w := range c.waiting.on(&keys[i], c.ledger.Hash(&keys[i])) {
 			setAsideRef(c, w.Ref)
 		}

@@ -85,6 +85,12 @@ func TestARetryThatWaitsForAStoreIsSetAside(t *testing.T) {
 	}
 }
 
+func TestAReplicaWithNoLedgerIgnoresANotice(t *testing.T) {
+	r := newReplicaRig(t, witness)
+	r.service.Receive(north, refusalOf(asideNotice, bet("a").Key))
+	r.want("replies", len(r.effects.Replies), 0)
+}
+
 func TestAPageFromAStoreIsWholeAfterItsPauses(t *testing.T) {
 	const limit = 208
 	m := newSparseMarket(t, 300)
