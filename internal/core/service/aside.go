@@ -56,7 +56,12 @@ func setAsideWaiting(c *calls, keys ...schema.Key) {
 
 // setAsideIfStopped takes a call that is about to wait for its account's shard.
 func setAsideIfStopped(c *calls, q *queued) {
-	if ownerless, blocked := c.payments.stateOf(c.host.shardOf(q.Request.Account)); ownerless || blocked {
+	if accountIsStopped(c, q) {
 		setAside(c, q)
 	}
+}
+
+func accountIsStopped(c *calls, q *queued) bool {
+	ownerless, blocked := c.payments.stateOf(c.host.shardOf(q.Request.Account))
+	return ownerless || blocked
 }

@@ -399,7 +399,11 @@ func (c *calls) refuseMending(q *queued, cause error) {
 func (c *calls) onRefusal(m *Refusal) {
 	for i := 0; i < len(m.Keys) && c.waiting.open > 0; i++ {
 		c.waiting.take(&m.Keys[i], c.ledger.Hash(&m.Keys[i]), func(q *queued) {
-			c.reply(q.Ticket, retryAnswer(*m))
+			a := retryAnswer(*m)
+			if q.ref.Slab.Priority == call.Bulk && q.Request.MovesFunds() && accountIsStopped(c, q) {
+				a.RetryAfter = stoppedRetryHint
+			}
+			c.reply(q.Ticket, a)
 		})
 	}
 }

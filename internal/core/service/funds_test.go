@@ -301,7 +301,9 @@ func TestNoMoneyLeavesAMarketForAShardThatRefusesBets(t *testing.T) {
 
 	blocked := true
 	r.service.calls.payments.stopped = func(id topology.ShardID) (bool, bool) { return false, blocked && id == southShard }
-	r.want("its release", r.call(releaseOf(bet)), "undecided")
+	r.take(&call.Call{Request: releaseOf(bet)})
+	a := r.effects.Replies[0].Answer
+	r.want("its release, and the pause that it is told", fmt.Sprint(describeAnswer(&a), " ", a.RetryAfter), "undecided 2s")
 	r.wait(time.Second)
 	r.want("errands for that shard", len(r.forSouth), 0)
 

@@ -29,6 +29,9 @@ const (
 	arrivalSpread = time.Millisecond
 	// retryHint is what an undecided answer advises.
 	retryHint = 50 * time.Millisecond
+	// stoppedRetryHint takes its place for a release or a payout whose account's shard has stopped. A
+	// settlement has them by the thousand, and their retries would otherwise take the time of all the rest.
+	stoppedRetryHint = MaxWait
 )
 
 // Funds.
