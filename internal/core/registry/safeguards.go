@@ -11,7 +11,7 @@ import (
 )
 
 // Safeguards are the settings that decide a customer's answers. They belong to the ledger, so that neither a failover
-// nor a restore can change them. A node's file only asks for them, and they change once every region's node asks for the same.
+// nor a restore can change them. A node's file only asks for them, and each changes once every region's node asks for the same.
 //
 // A field is zero where a file leaves it out. That asks for no change.
 type Safeguards struct {
@@ -88,12 +88,21 @@ func (r *Registry) agreedSafeguards() Safeguards {
 		if !n.hasASay() {
 			continue
 		}
-		asked = append(asked, n.Asks)
-		if differs := n.Asks != asked[0] && r.Safeguards != (Safeguards{}); differs || n.Asks == (Safeguards{}) {
+		if n.Asks == (Safeguards{}) { // It is content, or has yet to be heard.
 			return r.Safeguards
 		}
+		asked = append(asked, n.Asks)
 	}
-	return Strictest(asked...).Or(r.Safeguards)
+	agreed := Strictest(asked...)
+	for _, a := range asked { // Each setting stands alone. One that is disputed stays as it is, if it has a value yet.
+		if a.CoolingOff != asked[0].CoolingOff {
+			agreed.CoolingOff = cmp.Or(r.Safeguards.CoolingOff, agreed.CoolingOff)
+		}
+		if a.PlainAccounts != asked[0].PlainAccounts {
+			agreed.PlainAccounts = cmp.Or(r.Safeguards.PlainAccounts, agreed.PlainAccounts)
+		}
+	}
+	return agreed.Or(r.Safeguards)
 }
 
 func (r *Registry) objectToSafeguards(c Change) string {

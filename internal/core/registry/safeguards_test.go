@@ -56,6 +56,7 @@ func TestSafeguardsChangeOnlyWhenEveryNodeAsksForTheSame(t *testing.T) {
 		"files that say nothing":   {lax, files{north1: none, south1: none}, lax},
 		"all ask":                  {strict, files{north1: lax, south1: lax, witness1: week}, lax},
 		"all ask for one setting":  {lax, files{north1: week, south1: week}, week.Or(lax)},
+		"one setting is disputed":  {defaultSafeguards, files{north1: week, south1: week.Or(lax)}, strict},
 		"an upgrade":               {none, files{north1: lax, south1: lax}, lax},
 		"one with no settings":     {none, files{north1: none, south1: none}, defaultSafeguards},
 		"one whose files differ":   {none, files{north1: week, south1: lax}, strict},
