@@ -172,8 +172,15 @@ func (c *booksChecker) judgeChange(e, last *pb.Entry, inForce []*pb.Entry) []*pb
 	switch n := len(inForce); {
 	case ended >= 0:
 		inForce = slices.Delete(inForce, ended, ended+1)
+	case statusAsked(e) == accountOpen && n > 0: // It ends the newest, which may stand behind a freeze, unless that was merged.
+		newest := n - 1
+		for i, stop := range inForce {
+			if last := inForce[n-1].Version; last != 0 && stop.Version > last {
+				newest = i
+			}
+		}
+		inForce = slices.Delete(inForce, newest, newest+1)
 	case statusAsked(e) == accountOpen:
-		inForce = inForce[:max(n-1, 0)]
 	case e.Status == excluded: // It stands behind any freezes.
 		inForce = slices.Insert(inForce, len(slices.DeleteFunc(slices.Clone(inForce), func(stop *pb.Entry) bool { return stop.Status == frozen })), e)
 	default:

@@ -58,13 +58,26 @@ func (s stopping) named(version uint64) int {
 	if version != s.version || len(s.inForce) == 0 {
 		return -1
 	}
-	newest := s.inForce[len(s.inForce)-1]
+	place := s.newest()
+	newest := s.inForce[place]
 	for _, other := range s.inForce {
 		if other.Status == newest.Status && (other.Blanket != newest.Blanket || other.AskedBy != newest.AskedBy) {
 			return -1
 		}
 	}
-	return len(s.inForce) - 1
+	return place
+}
+
+// newest returns the place of the newest stop, which may be an exclusion behind a freeze. But a merged freeze goes
+// before that: it has no other name, and would keep the customer's money for as long as the exclusion lasts.
+func (s stopping) newest() int {
+	last := len(s.inForce) - 1
+	for i, stop := range slices.Backward(s.inForce) {
+		if stop.Version > s.inForce[last].Version && !stop.Merged && !s.inForce[last].Merged {
+			return i
+		}
+	}
+	return last
 }
 
 // isTooSoon reports whether a reopen names an exclusion that has yet to reach its end. now is the

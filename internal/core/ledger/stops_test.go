@@ -150,6 +150,7 @@ func TestAnExclusionOrAFreezeStaysUntilThatVeryOneIsEnded(t *testing.T) {
 		"a repeated reopen":             "exclude; reopen 2: open; exclude; reopen 2: rejected; freeze; reopen 2: rejected",
 		"a repeated end of a freeze":    "freeze; reopen 2: open; freeze; reopen 2: rejected",
 		"a stale exclusion":             "freeze; exclude 2: frozen; exclude 2: rejected; reopen 2: excluded; reopen 3: open",
+		"the current version":           "freeze by risk; exclude; exclude; reopen 3: frozen; reopen 5: frozen; reopen 4: rejected; reopen 6: open",
 		"two exclusions":                "exclude; exclude; reopen 3: excluded; reopen 2: open",
 		"two freezes":                   "freeze; freeze by risk; exclude 3: frozen; reopen 3: frozen; reopen 2: excluded; reopen 4: open",
 		"excluded again":                "exclude; freeze; exclude: frozen; reopen 3: excluded; reopen 4: excluded; reopen 2: open",

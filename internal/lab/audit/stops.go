@@ -104,18 +104,23 @@ func (s state) reopensAStop(rec *history.Record) bool {
 
 // explainsReopen is for a record of which reopensAStop is true. It may end only the stop that it names, and must leave the status of the others.
 func (s state) explainsReopen(rec *history.Record) bool {
-	newest := s.inForce
-	alone := newest.older == nil
-	unlike := newest.count(func(o *stop) bool {
+	all, newest := s.inForce, s.inForce
+	for o := all; o != nil && newest == all && !all.merged; o = o.older { // An exclusion stands behind older freezes.
+		if o.version > all.version && !o.merged {
+			newest = o
+		}
+	}
+	alone := all.older == nil
+	unlike := all.count(func(o *stop) bool {
 		return o.status == newest.status && (o.blanket != newest.blanket || o.askedBy != newest.askedBy)
 	})
-	named := newest.find(rec.MarketVersion)
+	named := all.find(rec.MarketVersion)
 	certain := named != nil && named.version != 0
 	switch {
-	case rec.MarketVersion == s.version && unlike == 0 && !(certain && named.status != newest.status):
+	case rec.MarketVersion == s.version && unlike == 0 && (!certain || named.status == newest.status):
 		named, certain = newest, true
 	case rec.EndsStop != 0 && rec.EndsStop <= s.leaps && rec.MarketVersion > s.version: // A list gave it a new name after a loss.
-		named = newest.find(rec.EndsStop)
+		named = all.find(rec.EndsStop)
 	case named == nil, named.merged, rec.MarketVersion <= s.leaps, certain && alone && named.met != s.met, !certain && rec.MarketVersion >= s.version:
 		named, certain = nil, false
 	}
@@ -129,7 +134,7 @@ func (s state) explainsReopen(rec *history.Record) bool {
 	case alone:
 		return rec.Status == history.Open && rec.EndsStop == 0
 	}
-	return rec.EndsStop != 0 && newest.find(rec.EndsStop) == named && rec.Status == newest.replace(named, named.older).status
+	return rec.EndsStop != 0 && all.find(rec.EndsStop) == named && rec.Status == all.replace(named, named.older).status
 }
 
 // joinsStops reports whether a record begins a stop, and ends none.

@@ -128,7 +128,7 @@ func (ref *referee) endOfExclusion(p *posting, before standing) schema.Micros {
 	case named >= 0 && p.MarketVersion > ref.money.leaps:
 		return before.stops[named].Until
 	case current:
-		return before.stops[len(before.stops)-1].Until
+		return before.stops[before.stops.newest()].Until
 	}
 	return 0
 }

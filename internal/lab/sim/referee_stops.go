@@ -45,7 +45,9 @@ func (s stopsInForce) after(rec *schema.Record) (_ stopsInForce, fits bool) {
 	case s.areNamedBy(rec):
 		s = slices.DeleteFunc(s, func(stop *schema.Record) bool { return stop.Version == rec.MarketVersion })
 	case asked == schema.Open: // It names the current version.
-		s = s[:max(len(s)-1, 0)]
+		if len(s) > 0 {
+			s = slices.Delete(s, s.newest(), s.newest()+1)
+		}
 	case rec.OnStatement() && asked == schema.Excluded && s.count(schema.Frozen) > 0:
 		s, fits = slices.Insert(s, s.count(schema.Excluded), rec), rec.Ends == 0 // Behind the freezes, which stay.
 	default:
@@ -57,6 +59,15 @@ func (s stopsInForce) after(rec *schema.Record) (_ stopsInForce, fits bool) {
 		}
 	}
 	return s, fits || rec.Status == s.status()
+}
+
+// newest returns the place of the stop that the current version names. One that was merged has no version.
+func (s stopsInForce) newest() int {
+	last := len(s) - 1
+	if i := s.count(schema.Excluded) - 1; i >= 0 && s[last].Version != 0 && s[i].Version > s[last].Version {
+		return i
+	}
+	return last
 }
 
 // status returns that of the strictest stop.

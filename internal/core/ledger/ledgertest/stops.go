@@ -80,7 +80,13 @@ func (b *stopBook) names(i int) (versions []uint64) {
 	rival := func(o modelStop) bool {
 		return o.Status == s.Status && (o.AskedBy != s.AskedBy || o.Blanket != s.Blanket)
 	}
-	if i == len(b.stops)-1 && !slices.ContainsFunc(b.stops, rival) {
+	newest := len(b.stops) - 1
+	for j, o := range b.stops {
+		if last := b.stops[len(b.stops)-1]; o.Version > last.Version && o.count == 1 && last.count == 1 {
+			newest = j
+		}
+	}
+	if i == newest && !slices.ContainsFunc(b.stops, rival) {
 		versions = append(versions, b.version)
 	}
 	return versions
