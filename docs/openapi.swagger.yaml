@@ -3563,9 +3563,9 @@ definitions:
        - REASON_VERSION_CHANGED: The market was not at the request's market_version, or the account at its account_version.
       For a reopen: that version names no suspension, exclusion or freeze in force.
        - REASON_TOO_LATE: The request's not_after had passed.
-       - REASON_ESCROW_FULL: The market's escrow would pass 2^63 - 1, or the bet's liability is over 10^12
-      and the escrow and the payouts would pass 2^62. That keeps room for ordinary bets,
-      whatever the market's rules.
+       - REASON_ESCROW_FULL: The market's escrow would pass 2^63 - 1, or the liability or the reversal is over 10^12
+      and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
+      the market's rules.
        - REASON_UNKNOWN_BET: A cancel or a release named no accepted bet of its account.
        - REASON_OVER_RELEASE: Less is left of the bet's liability than the release asked for, or nothing is.
        - REASON_INSUFFICIENT_ESCROW: A release or a payout is more than the escrow that came from its own kind of account, funded or plain.

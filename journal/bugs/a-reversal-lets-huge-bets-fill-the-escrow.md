@@ -12,7 +12,9 @@ A huge bet was held to half of the escrow by what that had now, and not by the p
 
 ## Fix
 
-It counts those too. To bound the reversal instead would have left a wrong payout that could not be corrected.
+A reversal of over 10^12 is held to the same half, unless a loss took it.
+
+The first fix counted the payouts against a huge bet instead. But a market that pays out as it goes then stops taking huge bets for good, which a test of losses relied on.
 
 ## Test
 
@@ -20,4 +22,4 @@ It counts those too. To bound the reversal instead would have left a wrong payou
 
 ## Cost
 
-A market that has paid out nearly 2^62 takes no more liabilities of over 10^12.
+Such a reversal goes through only once the later huge bet has been released.

@@ -272,9 +272,9 @@ const (
 	Reason_REASON_BELOW_MIN_STAKE    Reason = 7
 	Reason_REASON_ABOVE_MAX_STAKE    Reason = 8
 	Reason_REASON_OVER_LIABILITY_CAP Reason = 9
-	// The market's escrow would pass 2^63 - 1, or the bet's liability is over 10^12
-	// and the escrow and the payouts would pass 2^62. That keeps room for ordinary bets,
-	// whatever the market's rules.
+	// The market's escrow would pass 2^63 - 1, or the liability or the reversal is over 10^12
+	// and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
+	// the market's rules.
 	Reason_REASON_ESCROW_FULL Reason = 10
 	// A cancel or a release named no accepted bet of its account.
 	Reason_REASON_UNKNOWN_BET Reason = 11

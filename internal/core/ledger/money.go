@@ -9,10 +9,10 @@ const (
 	hugeBetsCeiling      = 1 << 62
 )
 
-// escrowCeiling returns how high a bet of this liability may take the escrow, to which reversals may yet return some payouts.
-func escrowCeiling(liability, mayReturn int64) int64 {
+// escrowCeiling returns how high a bet of this liability may take the escrow.
+func escrowCeiling(liability int64) int64 {
 	if liability > maxOrdinaryLiability {
-		return max(hugeBetsCeiling-mayReturn, 0)
+		return hugeBetsCeiling
 	}
 	return math.MaxInt64
 }

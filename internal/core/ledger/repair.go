@@ -138,7 +138,7 @@ func (d *Draft) NeedsAnotherRepair(req *schema.Request) bool {
 	m := d.market(b)
 	if req.Op == schema.Place {
 		liability, _ := req.Bet.Liability()
-		return m.live() && !fits(m.staked(), liability, escrowCeiling(liability, 0))
+		return m.live() && !fits(m.staked(), liability, escrowCeiling(liability))
 	}
 	g, _ := d.grounds(b, req)
 	if req.Op == schema.ReversePayout {

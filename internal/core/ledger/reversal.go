@@ -18,7 +18,7 @@ func (m *market) decideReversal(req *schema.Request, payout standing, rec *store
 		rec.Reason = schema.UnknownPayout
 	case payout.remaining == 0:
 		rec.Reason = schema.AlreadyReversed
-	case !fits(m.staked(), payout.remaining, math.MaxInt64):
+	case !fits(m.staked(), payout.remaining, reversalCeiling(req, payout.remaining)):
 		rec.Reason = schema.EscrowFull
 	default:
 		rec.Amount = payout.remaining
@@ -27,6 +27,15 @@ func (m *market) decideReversal(req *schema.Request, payout standing, rec *store
 			rec.paidOut -= rec.Amount
 		}
 	}
+}
+
+// reversalCeiling holds a huge reversal to the room of a huge bet, since another may have taken its payout's place.
+// One that a loss took has met that rule once.
+func reversalCeiling(req *schema.Request, amount int64) int64 {
+	if req.Rebuilt || req.Resent {
+		return math.MaxInt64
+	}
+	return escrowCeiling(amount)
 }
 
 // takeBack takes in an accepted reversal.

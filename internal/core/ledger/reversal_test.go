@@ -127,8 +127,9 @@ func TestDebtsLetNoBalanceOverflow(t *testing.T) {
 func TestAReversalLetsNoHugeBetsFillTheEscrow(t *testing.T) {
 	const huge = 1<<62 - 1
 	uncapped := schema.Request{Op: schema.Create, Key: create.Key, Rules: schema.Rules{Selections: 1}}
-	got := outcomes(t, uncapped, place("first", huge), payout("p", huge), place("second", huge), reversal("r", "p"), place("ordinary", 100))
-	if want := []schema.Reason{0, 0, 0, schema.EscrowFull, 0, 0}; !slices.Equal(got, want) {
+	got := outcomes(t, uncapped, place("first", huge), payout("p", huge), place("second", huge), reversal("r", "p"),
+		release("x", "second", 0), reversal("again", "p"), place("ordinary", 100))
+	if want := []schema.Reason{0, 0, 0, 0, schema.EscrowFull, 0, 0, 0}; !slices.Equal(got, want) {
 		t.Errorf("got the reasons %d, want %d", got, want)
 	}
 }

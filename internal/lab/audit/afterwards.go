@@ -90,7 +90,7 @@ func (s state) againstAfterwards(key history.Key, d history.Details, betStands b
 	case history.KindReversal:
 		return when(!betStands, homewardv1.Reason_REASON_UNKNOWN_PAYOUT) |
 			when(betStands && left == 0, homewardv1.Reason_REASON_ALREADY_REVERSED) |
-			when(left > math.MaxInt64-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
+			when(left > math.MaxInt64-s.escrow || left > 1e12 && left > 1<<62-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
 	}
 	return unknown | short(d.Amount) | when(s.voided, homewardv1.Reason_REASON_MARKET_VOIDED)
 }
@@ -112,9 +112,9 @@ func unopened(key history.Key) reasons {
 func (s state) afterMoney(rec *history.Record) state {
 	switch s.escrow -= drawn(rec); rec.Kind {
 	case history.KindPayout:
-		s.payouts, s.paidOut = s.payouts+1, s.paidOut+moved(rec)
+		s.payouts++
 	case history.KindReversal:
-		s.payouts, s.paidOut = s.payouts-1, s.paidOut-moved(rec)
+		s.payouts--
 	}
 	s.voided = s.voided || rec.Details.Unpack().WholeMarket
 	return s

@@ -89,10 +89,9 @@ type state struct {
 	hidden  bool  // A freeze overwrote an exclusion before that, which is left when the last of the others ends.
 	// safeguarded means that an entry has shown protocol 14 to be in force. Before that, an excluded customer could deposit.
 	safeguarded bool
-	frozenAt14  bool  // The exclusion that meets this state may go by protocol 14, where it ends a freeze or is rejected.
-	overLimit   bool  // The deposit or the debit that meets this state would pass a limit.
-	payouts     int   // Those that have not been reversed.
-	paidOut     int64 // Their sum.
+	frozenAt14  bool // The exclusion that meets this state may go by protocol 14, where it ends a freeze or is rejected.
+	overLimit   bool // The deposit or the debit that meets this state would pass a limit.
+	payouts     int  // Those that have not been reversed.
 	voided      bool
 
 	met   int    // How many halts and resumes its shard has had.
@@ -172,7 +171,7 @@ func (s state) againstBet(limits rules, account string, bet history.Bet, atRisk 
 		when(bet.Stake < limits.minStake, homewardv1.Reason_REASON_BELOW_MIN_STAKE) |
 		when(limits.maxStake > 0 && bet.Stake > limits.maxStake, homewardv1.Reason_REASON_ABOVE_MAX_STAKE) |
 		when(limits.maxLiability > 0 && owed > limits.maxLiability-atRisk, homewardv1.Reason_REASON_OVER_LIABILITY_CAP) |
-		when(owed > math.MaxInt64-s.escrow || owed > 1e12 && owed > 1<<62-s.escrow-s.paidOut, homewardv1.Reason_REASON_ESCROW_FULL)
+		when(owed > math.MaxInt64-s.escrow || owed > 1e12 && owed > 1<<62-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
 }
 
 func (s state) againstVersion(r *request) reasons {

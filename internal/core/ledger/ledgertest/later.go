@@ -77,7 +77,7 @@ func (m *model) judgeLater(req *schema.Request, view summary, rec *schema.Record
 		rejectIf(view.Voided, schema.MarketVoided)
 	case schema.ReversePayout:
 		rejectIf(m.remaining(named.Key) == 0, schema.AlreadyReversed)
-		if rejectIf(uint64(view.Escrow)+uint64(named.Amount) > math.MaxInt64, schema.EscrowFull); rec.Outcome == schema.Accepted {
+		if rejectIf(uint64(view.Escrow)+uint64(named.Amount) > math.MaxInt64 || named.Amount > 1e12 && uint64(view.Escrow)+uint64(named.Amount) > 1<<62, schema.EscrowFull); rec.Outcome == schema.Accepted {
 			rec.Amount = named.Amount
 		}
 	case schema.Release:
