@@ -75,7 +75,7 @@ Take --lines from whatever made the file. A count of the file itself proves noth
 		}
 		ended := "The loss's halt is over, and money can be staked and withdrawn."
 		if !report.OnHold {
-			ended = "Funds were not on hold."
+			ended = "Funds were not on hold, so money can be staked and withdrawn."
 		}
 		_, err = fmt.Fprintf(w, "The ledger has the %s that you listed%s. %s\n", words.Count(file.Lines(), "request"), but, ended)
 		return err

@@ -11,7 +11,9 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -29,6 +31,10 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 	status, err := c.Status(ctx)
 	if err == nil {
 		err = survey.Generation{Generation: status.GetGeneration()}.CheckLoss(f.Loss)
+	}
+	needed, inForce := (&schema.Request{Resent: true}).Protocol(), protocol.Version(status.GetProtocol().GetInForce())
+	if err == nil && inForce < needed && f.Lines() > 0 {
+		err = fmt.Errorf("a file needs protocol %d, and the cluster uses %d until every node has been upgraded: see homeward status", needed, inForce)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)

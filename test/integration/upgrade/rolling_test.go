@@ -52,6 +52,9 @@ func upgradeNodeByNode(t *testing.T, release string, inForce protocol.Version) {
 	c.install(older)
 	c.rebuild("south")
 	harness.Must(t, c.hasInForce(inForce))
+	lost := filepath.Join(t.TempDir(), "lost.csv")
+	harness.Must(t, os.WriteFile(lost, []byte("kind,market,account,request_id,amount\ndeposit,,north.ana,lost,5\n"), 0o600))
+	c.refuse(newer, "books resend --lines 1 "+lost, "nothing was sent")
 
 	t.Log("Until the last node is upgraded, the way back is open.")
 	c.operate("node restart north-1")
