@@ -41,7 +41,29 @@ In the first pair of runs the host stole many cores, and the capacities differ b
 | `overload --times 3 --funded --accounts 200000` | Decided | 77, 85, **76** | 43, **71**, **95** |
 | `overload --times 10` | Decided | 142 | 45, with 5 changes of owner |
 
-The other runs at ten times were cut off in their audits. The other token of `token-surge` sends half of the capacity, with five twelfths of that on one market, so [the busiest shard still bears the overload](bugs/the-busiest-shard-bears-an-overload.md).
+A second set, after [the loans were mended](bugs/the-line-outlasts-its-proxy.md), had a quiet host but for the first run of `88e2db18`.
+
+| Scenario | | `88e2db18` | With equal shares |
+| --- | --- | --- | --- |
+| `overload --times 1.2` | Decided | 105, **86**, **80** | **84**, **83**, **87** |
+| The same, funded | Decided | 97, **71**, **89** | **82**, **70**, **83** |
+| `overload --times 10`, funded | Decided | 114, **79**, **79** | **75**, **88**, **79** |
+| | Normal again after, s | never, **never**, **3.5** | **4.1**, **3.9**, **never** |
+| `token-surge --times 3` | The other token's bets in time, % | 52, 43, 40 | 39, 20, 22 |
+| All four | Changes of owner | 4, 0, 0 | 0, 0, 0 |
+
+So nothing was gained in what is decided, which is still short of 90%, and a token that needs half of the capacity does somewhat worse beside a surge. "Never" means not in the 6 s that were left.
+
+The other plain runs at ten times were cut off in their audits. The other token of `token-surge` sends half of the capacity, with five twelfths of that on one market, so [the busiest shard still bears the overload](bugs/the-busiest-shard-bears-an-overload.md).
+
+## What is left
+None of this was tried.
+
+- At 1.2 times, 80 to 87% of capacity is decided. If the hot shard is at its own limit while the others idle, that is [its known issue](bugs/the-busiest-shard-bears-an-overload.md). Read each shard's rate before anything else.
+- A funded surge of ten times earns about nine refusals for each decision, at half of a decision's cost each. The load's streams may not be keeping to their credits.
+- A starved node repeats a relayed call every 500 ms, even one that is known to have been set aside. Backing off would halve the copies, but moves the simulator's starved cells.
+- A single call's own deadline could count as its patience in the line, as a proxy's now does.
+- Reads pass the line, and nothing bounds what a storm of them takes from the loop.
 
 ## When to decide again
 If one token must keep more than an equal share. That takes a weight from the operator, and no guess.
