@@ -13,6 +13,7 @@ An account's status was that of its newest stop, and an excluded account may wit
 ## Fix
 
 An exclusion joins the stops behind any freezes, and the strictest gives the status. The rejection and the replacement are both gone, so a reopen is the only thing that ends a stop.
+The current version still names the newest stop. At first it named the last in the list, and an independent test ended another desk's older freeze with it.
 A replica of protocol 14 would let such an entry end the freeze. So until 15 is in force the request is undecided. An old entry that replaced a freeze says so, and replays as it did.
 
 ## Test

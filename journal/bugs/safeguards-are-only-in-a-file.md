@@ -15,7 +15,7 @@ Each owner went by its own `homeward.toml`. Nothing compared the files, and no b
 Both settings are in the registry, from protocol 15, and a file only asks for them.
 
 - `found` takes the strictest of the regions' files. So does an upgraded ledger, once every node has recorded its own.
-- They change when every active node of both regions has asked for the same. A file that leaves one out asks for no change. A node whose file differs says so in its log.
+- Each changes when every active node of both regions has asked for the same. At first they were compared as a pair, and an independent test showed that a dispute over one vetoed the other. A file that leaves one out asks for no change. A node whose file differs says so in its log.
 - Each generation's summary has its first values, and the registry's market has each change. So `restore` finds them in any backup or store.
 
 | Option | Why not |
@@ -33,4 +33,4 @@ Both settings are in the registry, from protocol 15, and a file only asks for th
 
 ## Cost
 
-To go back to a default, name it. A change takes effect about a second after the last node has restarted, and not while a member is dead. A backup from before protocol 15 has no values, so its restore goes by the new files.
+To go back to a default, name it. A change takes effect about a second after the last node has restarted, and not while a member is dead. A backup from before protocol 15 has no values. Nor has one that an older `backup` command last wrote, unless they were changed since the founding: it drops the field from the manifest. `restore` then says so, and names the new files' values, by which it goes. To keep them even then, each founding would have to record them in the log too.
