@@ -14,10 +14,12 @@ A shard's part of a page was bounded by its count alone. A market can take 2.4 K
 - An answer that still does not fit, as one to such a gateway may not, becomes an error for its caller, where it is built.
 - The mesh drops an oversized frame and logs an error. The feed's own check of that went.
 
+An owner makes one such page in a turn. Our first attempt left it eight, since a market counted as an eighth of a read, and an independent test of the fix then deposed owners with 64 callers.
+
 Every other sender was read for its bound. One had none: a console's note carries a node's status, in which each shard repeats each halt, so 64 halts on 1,024 shards would pass 8 MiB. Notes are now always packed, as those for scrapes were. That was reckoned, and not run.
 
 ## Test
-`TestNoShardIsAskedForMoreMarketsThanFitOneAnswer`, `TestTheLongestAnswerThatAGatewayAsksForArrivesWhole`, `TestAnAnswerOfAnySizeArrivesOrIsAnErrorForItsCaller` and `TestTheLongestForwardFitsAPacket`.
+`TestAnOwnerMakesOneFullListInAFlush`, `TestNoShardIsAskedForMoreMarketsThanFitOneAnswer`, `TestTheLongestAnswerThatAGatewayAsksForArrivesWhole`, `TestAnAnswerOfAnySizeArrivesOrIsAnErrorForItsCaller` and `TestTheLongestForwardFitsAPacket`.
 
 ## Cost
 With fewer than 11 shards a home, a page that could have 10,000 markets has fewer.

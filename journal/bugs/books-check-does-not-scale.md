@@ -11,12 +11,14 @@ An independent test of the limits ran it on an idle cluster with 768 shards a ho
 
 ## Fix
 - A stream asks for 24 shards, and then goes by the size of the books that came, at most doubling. It sends what it has every half second.
-- A ledger keeps its debts in a tree, of which a copy costs nothing. The census no longer collects them. Each shard gives 512 KiB of them a page, beside the loop.
+- A ledger keeps its debts in a tree, of which a copy costs nothing. The census no longer collects them. Its pages are cut beside the loop. A fetch has 512 KiB of debts, and each page after the first takes eight fetches.
+
+The first attempt gave each shard 512 KiB, and asked for 24 at once. An independent test of that fix put one region on 10 Mbit/s, where every such fetch timed out and the check never ended.
 
 The same two tests then took 2 s and 10.2 s, once each, with the whole cluster on three busy cores.
 
 ## Test
-`TestTheBooksOfTheMostShardsTakeFewFetchesAndNoLongSilence`, `TestDebtsComeInFullPagesWithAllElseThatALossHasLeft` and `TestBooksThatTakeManyStepsAreRightAsOfTheLast`.
+`TestTheBooksOfTheMostShardsTakeFewFetchesAndNoLongSilence`, `TestNoFetchHasMoreDebtsThanAThinLinkCarriesInTime`, `TestDebtsComeInFullPagesWithAllElseThatALossHasLeft` and `TestBooksThatTakeManyStepsAreRightAsOfTheLast`.
 
 ## Cost
 About 50 bytes for each debt, in each replica. Every page still has the shards count their accounts again.

@@ -17,6 +17,8 @@ Three attempts, each tried with 300 calls at once of eight such markets, on thre
 | Count the items in the bytes, and charge before decoding | 788 to 1,661 MiB, with only 150 live. The collector's percentage had been set for a heap of 12 MiB |
 | That, and at most four times the live heap as garbage | 586 to 676 MiB, in three runs |
 
+An independent test of that found that JSON items which are no objects, as in `[1,1,1]`, were still not counted, and took a node to 1.5 GiB. They are now.
+
 The lists come from the schema, so one that is added later is counted too. A reservation by size alone needs no count, but would have ended ordinary streams when many tokens share a node.
 
 ## Test

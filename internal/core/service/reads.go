@@ -14,9 +14,6 @@ import (
 // frees all that were waiting, and to serve them all at once could take longer than the lease.
 const maxConfirmed = 1024
 
-// listedPerRead is how many markets of a list count as one of those reads.
-const listedPerRead = 8
-
 const moving = "the market is moving to another owner"
 
 // revokedReader is for a token that the call's own node still takes, since it has been frozen or cut off.
@@ -139,7 +136,7 @@ func (c *calls) confirmReads() (more bool) {
 			return true
 		default:
 			if read.Request.Op == schema.List {
-				n += int(read.Request.Limit) / listedPerRead
+				n += int(read.Request.Limit) // Each market is about as much work as a read of it.
 			}
 			read.confirmedBy = lease
 			c.start(&read.queued)

@@ -147,6 +147,20 @@ func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
 	r.want("on the beat", rounds(2*readRoundEvery, 0), 1)
 }
 
+func TestAnOwnerMakesOneFullListInAFlush(t *testing.T) {
+	r := newOwnerRig(t)
+	r.pass(readRoundEvery)
+	for range 8 {
+		r.Submit(r.now, &call.Call{Request: schema.Request{Op: schema.List, Key: schema.Key{Market: as(schema.Get, "a").Market}, Limit: schema.SafeList}})
+	}
+	r.TakeCalls(r.now)
+	r.Tick(r.now)
+	r.sync()
+	r.reports(nil, r.others()...)
+	r.want("more is left after one flush", r.Flush(r.now), true)
+	r.want("answers", len(r.effects.Replies), 1)
+}
+
 func TestAServiceStopsIfItDisagreesWithItsReplica(t *testing.T) {
 	for want, spoil := range map[string]func() *replicaRig{
 		"has a draft": func() *replicaRig {

@@ -14,20 +14,27 @@ import (
 )
 
 const (
-	// fullDebts is the size at which a page of one shard's debts ends.
-	fullDebts = 512 << 10
-	// maxDebts is the most that an owner of protocol 14 can be asked for. It goes by their number, and this one by fullDebts.
-	maxDebts = 1 << 13
+	// The shards of one fetch share maxDebts, and each debt that a shard may give allows it debtBytes. So a fetch
+	// has about 512 KiB of them, which crosses a link of 10 Mbit/s in time. An owner of protocol 14 goes by their number.
+	maxDebts, debtBytes = 1 << 13, 64
+	// A later page of debts takes fetchesPerPage, and so is that much longer. Each page has the shards count their accounts again.
+	fetchesPerPage = 8
 	// fullBooks is the size at which books are sent without waiting for the rest. It keeps a message
 	// under the 4 MiB that gRPC clients accept by default, and a stream within the memory that it has paid for.
 	fullBooks = 2 << 20
 )
 
-// booksPerFetch returns how many shards' books to ask for next, if the last fetch asked for some and the largest had some bytes.
+// planBooks sets how many of the open shards the next fetch asks for their books, by the size of those that the last one got.
 // Those that do not fit a frame are worked out in vain, and asked for again: see fitFrame.
-func booksPerFetch(last, largest int) int {
+func (s *Stream) planBooks(open int) {
 	const first = 24
-	return max(min(max(2*last, first), peer.MaxPayload/2/max(largest, 1)), 1)
+	if s.booksAsked == 0 || s.largestBooks > 0 {
+		s.booksAsked, s.largestBooks = max(min(max(2*s.booksAsked, first), peer.MaxPayload/2/max(s.largestBooks, 1)), 1), 0
+	}
+	if s.Books.DebtsAfter != "" {
+		s.booksAsked = min(s.booksAsked, max(len(s.shards)/fetchesPerPage, 1))
+	}
+	s.Books.MaxDebts = max(maxDebts/min(s.booksAsked, open), 1)
 }
 
 // WantBooks asks an owner for its shard's funded money. The zero value does not.
@@ -56,7 +63,7 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 	}
 	size := 0
 	for debt := range debtsAfter(b, want.DebtsAfter) {
-		if m.MoreDebts = size >= fullDebts; m.MoreDebts {
+		if m.MoreDebts = size >= want.MaxDebts*debtBytes; m.MoreDebts {
 			break
 		}
 		undone := b.Undone[debt.Account]

@@ -37,7 +37,7 @@ func TestDebtsComeInFullPagesWithAllElseThatALossHasLeft(t *testing.T) {
 	for after, more := "", true; more; pages++ {
 		var m pb.ShardBooks
 		encoded := encodeBooks(topology.Shard(topology.North, 0), books, BooksFrom(after))
-		if err := m.UnmarshalVT(encoded); err != nil || len(encoded) > 2*fullDebts {
+		if err := m.UnmarshalVT(encoded); err != nil || len(encoded) > 2*maxDebts*debtBytes {
 			t.Fatalf("after %q came %d bytes and %v", after, len(encoded), err)
 		}
 		for _, d := range m.Debts {
@@ -112,6 +112,26 @@ func TestTheBooksOfTheMostShardsTakeFewFetchesAndNoLongSilence(t *testing.T) {
 			t.Errorf("got %v, and the books of %d shards in %d fetches", err, told, source.fetches)
 		}
 	})
+}
+
+func TestNoFetchHasMoreDebtsThanAThinLinkCarriesInTime(t *testing.T) {
+	for _, shards := range []int{2, 24, 400} {
+		for after, least := range map[string]int{"": 400 << 10, "north.": min(shards, fetchesPerPage) * 400 << 10} {
+			source, told := new(fullestBooks), 0
+			for i := range 20_000 {
+				source.Debts.Set(ledger.Debt{Account: fmt.Sprintf("north.%036d", i), Amount: 1})
+			}
+			s := &Stream{Source: source, Cursor: Cursor{Places: make([]Place, shards)}, FromNow: true, Books: BooksFrom(after)}
+			s.Send = func([]Entry, string) error {
+				books, err := s.TellBooks()
+				told += (&pb.ReadFeedResponse{Books: books}).SizeVT()
+				return err
+			}
+			if err := s.Run(t.Context()); err != nil || source.largestFrame > 600<<10 || told < least {
+				t.Errorf("%d shards after %q: %v, with %d bytes in all and a fetch of %d", shards, after, err, told, source.largestFrame)
+			}
+		}
+	}
 }
 
 func TestANodeThatAsksForTooManyBooksGetsSome(t *testing.T) {

@@ -200,8 +200,8 @@ func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, en
 	var missed []*progress
 	var wants []Want
 	now := time.Now()
-	if s.Books != (WantBooks{}) && (s.booksAsked == 0 || s.largestBooks > 0) {
-		s.booksAsked, s.largestBooks = booksPerFetch(s.booksAsked, s.largestBooks), 0
+	if s.Books != (WantBooks{}) {
+		s.planBooks(len(open))
 	}
 	for _, p := range open {
 		if s.Books != (WantBooks{}) && len(wants) == s.booksAsked {

@@ -112,6 +112,7 @@ func TestNoRequestDecodesToMoreThanItHasBeenCharged(t *testing.T) {
 				}
 				if body := fmt.Appendf(nil, "{%s}", r.fill(inJSON, values, maxBytes-2)); len(body) <= maxBytes {
 					check(convert.JSONCodec{}, path, kind, body, what)
+					check(convert.JSONCodec{}, path, kind, bytes.ReplaceAll(body, []byte("{},"), []byte("1,")), what+" that are no objects")
 				}
 			}
 		}

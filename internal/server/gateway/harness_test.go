@@ -64,7 +64,8 @@ type fakeBackend struct {
 func (b *fakeBackend) Submit(calls []call.Call) {
 	for i := range calls {
 		c := &calls[i]
-		if err := c.Request.Validate(); err != nil && (c.Request.Op != schema.Get && !c.Request.IsOfHalt() || c.Request.ValidateFromNode() != nil) {
+		mayBeItsOwn := c.Request.Op == schema.Get || c.Request.Op == schema.Compare || c.Request.IsOfHalt()
+		if err := c.Request.Validate(); err != nil && (!mayBeItsOwn || c.Request.ValidateFromNode() != nil) {
 			b.t.Errorf("the backend got an invalid request: %v", err)
 		}
 		b.checkPeersCanRead(&c.Request)
@@ -135,6 +136,8 @@ func accept(r *schema.Request) *call.Answer {
 		}
 	case schema.List:
 		return &call.Answer{Reading: new(call.Reading)}
+	case schema.Compare:
+		return &call.Answer{Reading: &call.Reading{View: schema.View{Standing: new(schema.Standing)}}}
 	}
 	return &call.Answer{Record: ledgertest.Pack(rec), DurableIn: topology.BothRegions}
 }

@@ -37,7 +37,7 @@ const (
 	pausedCost = 2 << 20
 	// A feed holds what one round fetched from each node, and a page.
 	feedCost    = 8 << 20
-	itemCost    = 256     // One decoded item of a batch, on top of its text.
+	itemCost    = 320     // One decoded item of a batch, on top of its text.
 	refusalCost = 1 << 10 // One item's error, until it has been sent.
 
 	// These multiply a size on the wire.

@@ -84,7 +84,7 @@ type readingAccount interface {
 // decodeBound rounds up. Entries have whole microseconds, so none lies between a bound and that.
 func decodeBound(field string, t *timestamppb.Timestamp) (schema.Micros, error) {
 	at, err := decodeTime(field, t)
-	if err == nil && t.GetNanos()%1000 != 0 {
+	if at > 1 && t.GetNanos()%1000 != 0 {
 		at++
 	}
 	return at, err

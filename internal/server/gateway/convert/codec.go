@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +56,9 @@ func refuseUnknown(m protoreflect.Message) error {
 // shape lists the fields of a message. To ask its descriptor costs nearly as much as decoding does.
 type shape struct {
 	numbers []protowire.Number
-	shapes  []*shape // Nil for a field that is no message.
+	// closed is set for protobuf's own types. They will gain no field, and their decoders keep no unknown one to be found later.
+	closed bool
+	shapes []*shape // Nil for a field that is no message.
 }
 
 var shapes sync.Map // By descriptor.
@@ -74,7 +77,7 @@ func newShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.Full
 		return s
 	}
 	fields := schema.Fields()
-	s := &shape{shapes: make([]*shape, fields.Len())}
+	s := &shape{shapes: make([]*shape, fields.Len()), closed: schema.ParentFile().Package() == "google.protobuf"}
 	begun[schema.FullName()] = s
 	for i := range fields.Len() {
 		field := fields.Get(i)
@@ -105,6 +108,8 @@ func checkShape(b []byte, schema *shape, hasUnknown *bool) error {
 			return protowire.ParseError(n)
 		}
 		switch at := slices.Index(schema.numbers, number); {
+		case at < 0 && schema.closed:
+			return fmt.Errorf("no time or duration has a field %d", number)
 		case at < 0:
 			*hasUnknown = true
 		case schema.shapes[at] != nil && kind == protowire.BytesType:
@@ -135,7 +140,8 @@ func (JSONCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
 }
 
 func (JSONCodec) Unmarshal(b []byte, message any) error {
-	if InJSON(b) > 2*MaxBatch { // The largest valid batch has two objects for each item.
+	// The largest valid batch has one JSON object for itself, and two for each item.
+	if bytes.Count(b, []byte("{")) > 1+2*MaxBatch {
 		return ErrBatchTooLong
 	}
 	if len(b) == 0 {

@@ -1,8 +1,6 @@
 package convert
 
 import (
-	"bytes"
-
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -45,5 +43,28 @@ func (lists Lists) InBinary(b []byte) (items int) {
 	return items
 }
 
-// InJSON counts the objects within a request, which are no fewer than its items.
-func InJSON(b []byte) int { return max(bytes.Count(b, []byte("{"))-1, 0) }
+// InJSON counts the objects within a request, or the values in its own lists if those are more. An item that
+// is no object fails alone, and so is kept like any other.
+func InJSON(b []byte) int {
+	const inList = 2
+	objects, values, depth, inString := 0, 1, 0, false
+	for i := 0; i < len(b); i++ {
+		switch c := b[i]; {
+		case inString && c == '\\':
+			i++
+		case c == '"':
+			inString = !inString
+		case inString:
+		case c == '{' && depth > 0:
+			objects++
+			depth++
+		case c == '{', c == '[':
+			depth++
+		case c == '}', c == ']':
+			depth--
+		case c == ',' && depth == inList:
+			values++
+		}
+	}
+	return max(objects, values)
+}

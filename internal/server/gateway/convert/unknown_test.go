@@ -59,6 +59,12 @@ func TestNoFieldOfANewerClientIsIgnored(t *testing.T) {
 		}
 	}
 
+	timed := &pb.ReadAccountRequest{Since: timestamppb.Now()}
+	withField(timed.Since)
+	if wire, _ := proto.Marshal(timed); (BinaryCodec{}).Unmarshal(wire, new(pb.ReadAccountRequest)) == nil {
+		t.Error("a time with an unknown field was read")
+	}
+
 	hinted := &pb.PlaceBetsRequest{Items: []*pb.Item{{Market: "north.final"}}}
 	withField(hinted)
 	got := new(pb.PlaceBetsRequest)
