@@ -16,14 +16,16 @@
 A throttle rewinds Raft after each append. Raft therefore takes the refusal of a later probe for an old one, and ignores it. The entries went only with the next probe. Probes back off, and on a narrow path that every majority needs they pause as well.
 
 ## Fix
-Such a refusal makes the next probe due at once, in `followers.onAck`. One append is in flight at a time, as before. It changes when entries are sent and no rule of safety, so no model changes.
+Until a new owner has committed its grant, such a refusal makes the next probe due at once, in `followers.onAck`. One append is in flight at a time, as before. It changes when entries are sent and no rule of safety, so no model changes.
+
+At first every owner did so. One of the 256 seeds of `TestADetourByAThinWitnessCostsNoBetInAnySeed` then had 978 of its 1,000 bets accepted, which we did not trace. An owner that serves now waits for its next probe, as before.
 
 We first mended the step at 11.35 s. The opening probe to a witness is held back until after its vote, then takes the throttle's one place, and its refusal is ignored because the vote foretold it.
 Dropping that probe made the seed pass, but only by dealing its earlier elections anew. With the change confined to this election, the path changed 30 ms later and lost the next append, and the seed failed as before.
 So that change was not kept. The probe still costs such an election one interval between probes. The fix that was kept makes the seed pass when it is confined in the same way.
 
 ## Test
-`TestAThrottledAppendIsSentAgainOnlyIfItWasLost`, which used to allow a second for the resend.
+`TestANewOwnerSendsALostAppendAgainAtOnce`.
 
 ## Cost
 None was measured.

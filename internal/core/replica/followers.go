@@ -240,9 +240,10 @@ func (f *followers) onAck(from topology.NodeID, m *message.Ack) {
 		p.noteLog(m.Base.Index > 0, m.Index)
 	}
 	if m.Rejected {
-		if p.throttle.on && m.Index == p.sent && p.match < p.sent {
+		if p.throttle.on && m.Index == p.sent && p.match < p.sent && f.raft.committed <= f.openedAfter {
 			// The append in flight was lost. Raft has been rewound, so it takes this refusal
 			// for an old one. It would send nothing until the next probe, which may be a second away.
+			// A new owner cannot spare that: it takes no bets until its grant commits, and may step down.
 			f.probeNow(from)
 		}
 		p.sent = p.match

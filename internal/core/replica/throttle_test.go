@@ -71,8 +71,21 @@ func TestAThrottledAppendIsSentAgainOnlyIfItWasLost(t *testing.T) {
 	r.runCongested(time.Second)
 	r.want("the largest probe", slices.Max(r.appendsToSouth()), 0)
 	r.hear(south, &message.Ack{Index: 3, Rejected: true, Hint: shardlog.Point{Index: 2, Epoch: 1}})
-	r.runCongested(RenewEvery)
-	r.want("as soon as one is refused", r.appendsToSouth(), []int{1})
+	r.runCongested(time.Second)
+	r.want("once one is refused", slices.Max(r.appendsToSouth()), 1)
+}
+
+func TestANewOwnerSendsALostAppendAgainAtOnce(t *testing.T) {
+	r := newLeaderRig(t, north)
+	congested := only(func(m *said) { m.Congested = true }, south)
+	r.runWith(RenewEvery, congested)
+	r.place("a")
+	r.hear(south, &message.Ack{Index: 2})
+	r.runWith(2*probeEvery, congested)
+	r.appendsToSouth()
+	r.hear(south, &message.Ack{Index: r.progress(south).sent, Rejected: true, Hint: shardlog.Point{Index: 2, Epoch: 1}})
+	r.runWith(RenewEvery, congested)
+	r.want("as soon as a probe is refused", r.appendsToSouth(), []int{1})
 }
 
 func TestAnOwnerRefusesBetsWhileMostVotersAreFarBehind(t *testing.T) {
