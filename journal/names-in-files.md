@@ -1,7 +1,7 @@
 # A file may have only names that spreadsheets leave alone
 
 This stands, and replaces most of [telling a repeat](repeats-in-files.md). A name in a file must be text or a whole number, or else have `#` before it.
-That removed batches' records, the rota of all deposits and over 500 lines. Its price is that files with ids such as `007` or `2027-03-12` must be changed once, where they are made.
+That removed the rota of all deposits and over 500 lines. We removed batches' records and most shared turns too, and had to bring [both](bugs/a-corrected-id-is-paid-again.md) [back](bugs/files-shared-no-turn.md). Its price is that files with ids such as `007` or `2027-03-12` must be changed once, where they are made.
 
 ## The problem
 
@@ -23,7 +23,7 @@ We accepted any name, and asked the ledger whether a line was a paid one in disg
 ## The rules
 
 Of a name and anything that a spreadsheet makes of it, at most one can be in a file. So the ledger's keys keep a file and its copies from paying twice, in any order and batch, at once, and across a loss.
-Long numbers are judged by the column, since a spreadsheet rounds all of it. Months and truth values come from lists of some twenty languages, which we wrote from memory and tried against no spreadsheet.
+Long numbers are judged by the column, since a spreadsheet rounds all of it. Months and truth values come from lists of some twenty languages, which we wrote from memory.
 
 What a file alone cannot show is that its `7` was `007` in a program's request or in a marked file, or that only some of its long numbers are rounded. One comparison remains for those, in `doubts.go`.
 It keeps no state: it reads the account or the market, which a loss cuts together with the payment. It is the same for deposits, payouts and `books resend`.
@@ -36,7 +36,7 @@ Seconds for 40,000 deposits under ids of 16 digits, once each, on three cores of
 
 ## What it cannot tell
 
-A number and its marked original, or a long number and a partly rounded file, can both be paid if they run at the same moment under different batches' names. So can two spellings of a month that the lists lack, and two dates in one joined file if somebody marks both and takes `--total` from it.
+See [the limit](bugs/a-file-is-vouched-for-wrongly.md), and two open bugs: [a lost batch](bugs/a-loss-can-take-a-batchs-keys.md) and [an excerpt that overtakes a long file](bugs/a-long-file-takes-few-accounts-turns.md).
 A name that was respelt into a whole number before anything was paid is paid as it stands, and a program's later request under the true name is another key.
 
 ## When to decide again

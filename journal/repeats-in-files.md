@@ -1,6 +1,6 @@
 # Telling a repeat in a file of payments
 
-[A rule for names](names-in-files.md) has replaced the batches' records and the rules of spelling. The total and `--others` stand. Until then: a file needs its maker's total, and one of deposits needs [its batch's name](#batches). It is refused if the ledger has payments that it does not explain, until `--others` gives their sum.
+[A rule for names](names-in-files.md) has replaced the rules of spelling. The batches, the total and `--others` stand. Until then: a file needs its maker's total, and one of deposits needs [its batch's name](#batches). It is refused if the ledger has payments that it does not explain, until `--others` gives their sum.
 That ended three known issues and two unlisted ways to pay wrongly, with 450 fewer lines. Its price is a figure from each file's maker, and `--others` for a market's second file, or for deposits with dates for ids.
 
 ## The problem

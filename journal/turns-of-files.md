@@ -40,8 +40,8 @@ Seconds for 100,000 lines with numbers for ids, on one node a region with 35 ms 
 ## Since `88e2db18`
 
 [Keys now keep a copy from paying twice](names-in-files.md), so we asked whether turns could go. They cannot: sending lines in one order only narrows the race between a file and [its correction](bugs/a-file-and-its-correction-are-mixed.md), since thousands are in flight.
-But a run now has one rota, its market's or its batch's, and is named by its amounts too. A rota's name includes the generation, so no turn outlives a loss that may have taken its end.
-`books resend` takes only its loss's turn, since a file that waits for the halt to end holds its market's. A single `market payout` takes none: it is one request, and scripts run many at once.
+A run is now named by its amounts too. We tried giving it one rota, named by the generation, and [that paid twice](bugs/files-shared-no-turn.md).
+A single `market payout` takes none: it is one request, and scripts run many at once.
 
 ## When to decide again
 

@@ -45,7 +45,8 @@ payment's own reference.
 
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
 is sent unless every line is valid, and the amounts add up to --total. Write # before an id
-that a spreadsheet would respell, as in #007 or #2027-03-12. Files of one --batch take turns.
+that a spreadsheet would respell, as in #007 or #2027-03-12. Give every copy of a file the same
+--batch, even if it was edited, and each other file its own: that shows a changed id.
 It is safe to stop, and to run again. --timeout then applies to each deposit. If an exclusion
 or a limit rejects a line, it makes the others, names that one, and exits 1.`,
 		Example: `  homeward account deposit north.ana 5000 --request-id card-8841
@@ -74,7 +75,7 @@ or a limit rejects a line, it makes the others, names that one, and exits 1.`,
 func (f *requestFlags) depositFile(cmd *cobra.Command, batch, path string, source io.Reader, options payments.Options) error {
 	if strings.TrimSpace(batch) == "" {
 		return errors.New("nothing was sent: give --batch, with a name for these deposits, such as the maker's number for the file. " +
-			"Keep that name if the file is edited, saved again or renamed: it keeps a file and its correction from being paid at once")
+			"Keep that name if the file is edited, saved again or renamed: it shows that a copy has changed a request id, and would pay that line twice")
 	}
 	file, err := payments.ReadDeposits(source, batch, options)
 	if err != nil {

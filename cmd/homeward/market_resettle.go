@@ -31,7 +31,7 @@ exit code is 0 only if the reversal was accepted. It needs the role settling.`,
 		return f.runLong(cmd, func(c *client.Client, p *progress) error {
 			var receipt client.Receipt
 			// The claim has no lines, so single reversals share one turn, and wait only for files.
-			err := payments.InTurn(cmd.Context(), c, payments.Claim{Market: reversal.Market}, *queueing, func() error { return nil }, func(turn *payments.Turn) (err error) {
+			err := payments.InTurn(cmd.Context(), c, payments.Claim{Markets: args[:1]}, *queueing, func() error { return nil }, func(turn *payments.Turn) (err error) {
 				receipt, err = c.ReversePayout(cmd.Context(), reversal)
 				turn.Note(err)
 				return explainDoubt(err)

@@ -4,6 +4,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
+- [A loss can take a batch's keys](a-loss-can-take-a-batchs-keys.md)
+- [A long file takes only 64 accounts' turns](a-long-file-takes-few-accounts-turns.md)
 - [Winnings that come back after a loss make room in a later period](a-resent-payout-counts-in-a-later-period.md)
 - [A backlog of funded bets is not worked off](a-funded-backlog-is-not-worked-off.md)
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
@@ -34,6 +36,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 
 ## Limits
+- [A file pays twice if its total or its batch's name is wrong](a-file-is-vouched-for-wrongly.md)
 These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-fault-model), and each page argues why.
 
 - [An entry that has rotted in every copy can stop its shard](rotted-in-every-copy.md)
@@ -71,7 +74,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
-- [A file paid twice if its total or its batch's name was wrong](a-file-is-vouched-for-wrongly.md)
+- [Files that could pay the same money shared no turn](files-shared-no-turn.md)
+- [A corrected id was paid again in its own batch](a-corrected-id-is-paid-again.md)
 - [After a salvage, a respelt copy of a file paid twice](a-salvage-lets-a-respelt-file-pay-twice.md)
 - [A line that said `declined` or `withdraw` was deposited](a-declined-line-is-deposited.md)
 - [A file and its correction were each paid in part](a-file-and-its-correction-are-mixed.md)
@@ -436,6 +440,7 @@ These, and all below, are mended.
 - [An owner that left in a swap rested as if it had failed](a-swap-counts-as-a-setback.md)
 
 ## Security
+- [A settler kept a cashier's turn from ending](a-settler-keeps-a-turn-from-ending.md)
 - [A rejected bet could block a market's files, or end their turn](a-bettor-blocks-a-markets-payout-file.md)
 - [Lists within a request's lists cost a node gigabytes](lists-within-lists-cost-gigabytes.md)
 - [`token revoke` succeeded although an empty node would obey the operator's token](a-lone-node-obeys-a-revoked-operator.md)

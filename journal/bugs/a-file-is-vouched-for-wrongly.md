@@ -1,6 +1,6 @@
-# A file paid twice if its total or its batch's name was wrong
+# A file pays twice if its total or its batch's name is wrong
 
-**Mended.** `88e2db18` called this a limit. A copy that a spreadsheet has respelt could pay a line twice, with exit 0, in three cases:
+**A limit.** Only a file's maker knows what it should have held. A copy with an id that was edited, or that a spreadsheet took for a sum of money or for a month that we do not list, can pay a line twice, with exit 0, in three cases:
 
 - The file is joined to the copy, and `--total` or `--lines` is taken from the joined file.
 - The copy is given another `--batch` than its original, and its ids are not [like the original's](../repeats-in-files.md#the-rules).
@@ -10,11 +10,11 @@
 We listed what the checks of a file could not tell, and tried each case.
 
 ## Cause
-In each case, an ordinary file has the same bytes and flags, and meets the same ledger. Two deposits of 100 under `okt-1` and `01-okt` add up to 200 whether they are one payment or two.
+In each case, an ordinary file has the same bytes and flags, and meets the same ledger. Two deposits of 100 under `crad-1` and `card-1` add up to 200 whether they are one payment or two.
 Two batches may well pay one account the same amount. And a payment that no file made is one of thousands that no file lists.
 
 ## Fix
-The cause held only while any id was accepted. [Of two spellings, a file may now have at most one](../names-in-files.md), which also says what is left. We had earlier turned these down:
+[The rule for names](../names-in-files.md) has narrowed this: it used to hold for dates and numbers too. For a while we called it mended, which was wrong. We turned these down:
 
 | Option | Why not |
 | --- | --- |
@@ -23,6 +23,7 @@ The cause held only while any id was accepted. [Of two spellings, a file may now
 | Bind a batch to its first total | It misses a join before the first run. And whoever adds a line would take a new name, just when the file has been through a spreadsheet |
 
 ## Test
+`TestAJoinedFilePaysOnceUnderItsOwnSum` and `TestACopyPaysOnceUnderAnotherBatchsName` are expected to fail.
 `TestNoMixOfCopiesPaysALineTwiceOrSucceedsWithOneUnpaid` gives each joined copy its own sum. `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved` needs no ledger, and so holds in any batch.
 `TestAFileThatASpreadsheetHasSavedPaysNothingTwice` has the single payment.
 

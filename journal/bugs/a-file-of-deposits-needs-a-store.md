@@ -9,7 +9,7 @@ An independent test paid a file with numbers for ids, waited until that was evic
 All such files shared one rota for ever, and each new mark had to be sought in its evicted volumes.
 
 ## Fix
-[That rota is gone](../names-in-files.md). A batch has its own, which is as new as its name. A store is still needed to use a batch's name again after `keep_local`, and to compare an id that is not text with an old account's statement.
+[That rota is gone](../names-in-files.md). A batch has its own, and [so has an account](files-shared-no-turn.md). A store is still needed to use either again after `keep_local`, and to compare an id that is not text with an old account's statement.
 
 ## Test
 `TestAFileOfDepositsToNewAccountsNeedsNoStore`.

@@ -9,7 +9,7 @@ An independent test deposited eight files under the id `okt-1`, lost part of a s
 Only the batch's records tied the copy to its original. They were in another shard than the deposits, and a salvage cuts each shard at its own point.
 
 ## Fix
-[Neither spelling may be in a file](../names-in-files.md), and batches keep no records. A run that lives through a loss now exits 1, since lines that it was told are paid may be gone.
+[Neither spelling may be in a file](../names-in-files.md). [An id that was edited](a-loss-can-take-a-batchs-keys.md) still depends on those records. A run that lives through a loss now exits 1, since lines that it was told are paid may be gone.
 
 ## Test
 `TestNoMixOfCopiesPaysALineTwiceAcrossASalvage`, `TestARunThatLivesThroughASalvageDoesNotSucceed` and `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved`.

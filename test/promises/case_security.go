@@ -137,7 +137,7 @@ func (c *Case) roles(secrets map[string]string) {
 		{"MarketService/SetMarketStatus", c.reopening(market, 99), "trading"},
 		{"MarketService/SetMarketStatuses", `{"changes":[` + c.reopening(market, 99) + `]}`, "trading"},
 		{"MarketService/ListMarkets", "{}", "trading settling read"},
-		{"MarketService/ListHalts", "{}", "trading settling read"},
+		{"MarketService/ListHalts", "{}", "trading settling cashier funds read"},
 		{"AccessService/ListTokens", "{}", "operator"},
 		{"AccessService/ListActions", "{}", "operator"},
 		{"AccessService/CreateToken", "{}", "operator"},

@@ -12,7 +12,7 @@ import (
 // Deposits is a file of deposits to funded accounts.
 type Deposits struct {
 	file
-	batch    string
+	batch    *Batch
 	rejected map[key]pb.Reason // The lines that their accounts have turned away, in this run or an earlier one.
 }
 
@@ -55,14 +55,14 @@ func (f *Deposits) rejections() (all []Rejection) {
 }
 
 // ReadDeposits reads a file as a spreadsheet saves it. An error names its line.
-// batch is the name that its maker gave it. The files of one batch take turns.
+// batch is the name that its maker gave it, which every copy of it keeps: see [Batch].
 func ReadDeposits(from io.Reader, batch string, options Options) (*Deposits, error) {
 	f, err := readFile(from, "deposit", "", options, func(r row, _ []string) error {
 		request := schema.Request{Op: schema.Deposit, Amount: r.amount}
 		request.Key = schema.Key{Account: r.account, RequestID: r.requestID, Tagged: schema.Deposit.Tag()}
 		return request.Validate()
 	})
-	return &Deposits{f, batch, map[key]pb.Reason{}}, err
+	return &Deposits{f, NewBatch(batch, f.keys), map[key]pb.Reason{}}, err
 }
 
 // Make sends every deposit, since one that an earlier run made is only answered again. It stops at the first

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -24,8 +25,8 @@ func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Prog
 	if err := f.lookUpKeys(ctx, c, accounts, report); err != nil {
 		return nil, err
 	}
-	if lines, anyNew := f.linesInDoubt(); anyNew {
-		err = CheckTwins(ctx, c, lines, func(account string) bool { return accounts[account].entries == 0 }, f.Others)
+	if slices.ContainsFunc(f.rows, func(r row) bool { return !r.paid }) {
+		err = f.batch.CheckTwins(ctx, c, f.lines, func(account string) bool { return accounts[account].entries == 0 }, f.Others)
 	}
 	return accounts, err
 }

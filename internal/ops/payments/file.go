@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -119,18 +120,26 @@ func (f *file) payment(r row) Payment { return Payment{r.in(f.market), r.amount,
 func (f *file) claim(c Claim) Claim {
 	for _, r := range f.rows {
 		c.Add(r.account, r.requestID, r.amount)
+		c.Cover(f.payment(r))
 	}
 	return c
 }
 
-// linesInDoubt returns those that have a name which is not text, and whether any of them is new.
-func (f *file) linesInDoubt() (lines []Payment, anyNew bool) {
+func (f *file) lines(yield func(Payment) bool) {
 	for _, r := range f.rows {
-		if p := f.payment(r); p.mayHaveTwin() {
-			lines, anyNew = append(lines, p), anyNew || !r.paid
+		if !yield(f.payment(r)) {
+			return
 		}
 	}
-	return lines, anyNew
+}
+
+func (f *file) keys(yield func(client.Key) bool) {
+	f.lines(func(p Payment) bool { return yield(p.Key) })
+}
+
+// linesInDoubt returns those that have a name which is not text.
+func (f *file) linesInDoubt() []Payment {
+	return slices.DeleteFunc(slices.Collect(f.lines), func(p Payment) bool { return !p.mayHaveTwin() })
 }
 
 // checkLabel refuses any word in a column but one, which may be spelt as in the API. Nobody can list the words for "do not pay".

@@ -27,19 +27,22 @@ const (
 		fevereiro marco maio junho julho setembro outubro novembro dezembro tammi helmi maalis huhti touko elokuu syys loka marras joulu`
 	truths = `true|false|waar|onwaar|wahr|falsch|vrai|faux|verdadero|verdadeiro|vero|falso|sant|sann|usann|sand|falskt?|tosi|prawda|(ne)?pravda|igaz|hamis`
 
-	clock = `\d+(:\d+){1,2}(\.\d*)?(z|[ap]m?)?`
+	// marks are the words that follow the first digit of a time.
+	marks = ` t z a p am pm `
 )
 
 var (
-	valueForm = regexp.MustCompile(`^(` + strings.Join([]string{
-		`[\d.]+(e-?\d\d?)?`, // 007, 7.10, 4e2 and 12.03.2027
-		`(\d{1,4}(-\d\d?){1,2}|(\d\d?-){1,2}\d{4})(t` + clock + `)?`,
-		clock,
-		`([-:.]+[a-z]{0,3}\d+)+`, // -5, and -A1, which is a formula
-		truths,
-	}, "|") + `)$`)
-	datedWord = regexp.MustCompile(`^(\d{1,4}[-.]?)?([a-z]{3,10})\.?(-?\d{1,4}([-.]\d{1,4})?)?$`)
-	isMonth   = map[string]bool{}
+	// neverValue is the shapes with a digit that are text although no word in them says so: a UUID, and groups too long to be a day or a month.
+	neverValue = regexp.MustCompile(`^([\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}|\d{3,}(-\d{3,})+)$|_`)
+	// wordyValue is the values with other words than months and marks: 4e2, the formula -A1, the sum of money RM1.50, and truth values.
+	wordyValue = regexp.MustCompile(`^(-?[\d.]+e-?[\d.]+-?|([-:.]+[a-z]{0,3}\d+)+|[a-z]{1,3}\.?\d+\.\d\d|` + truths + `)$`)
+	// withWeekday is a date if its first word is a month, as in mar-27fri.
+	withWeekday = regexp.MustCompile(`^([a-z]+)[-.\d]*\d[a-z]+\.?$`)
+	// priced is text, unless its letters are the spreadsheet's own currency, as RM is in Malaysia.
+	priced = regexp.MustCompile(`^(?:[A-Za-z]{1,3}\.?(\d+)|(\d+)[A-Za-z]{1,3})$`)
+	// compactTime is the whole numbers that a format can make of a date or a time: 2205, 46458, 20270312 or 20270312220540.
+	compactTime = regexp.MustCompile(`^([1-9]\d{3,7}|[1-3]\d{9,13})$`)
+	isMonth     = map[string]bool{}
 )
 
 func init() {
@@ -53,12 +56,19 @@ func init() {
 func isDigits(name string) bool { return name != "" && strings.Trim(name, "0123456789") == "" }
 
 // isValue reports whether a spreadsheet could read a name as a number, a date, a time or a truth value.
+// A name with a digit is one, whatever its form, unless it has a shape or a word that no value has.
 func isValue(name string) bool {
-	if name = strings.ToLower(name); isDigits(name) || valueForm.MatchString(name) {
+	if name = strings.ToLower(name); isDigits(name) || wordyValue.MatchString(name) {
+		return true
+	} else if words := withWeekday.FindStringSubmatch(name); words != nil && isMonth[words[1]] {
 		return true
 	}
-	parts := datedWord.FindStringSubmatch(name)
-	return parts != nil && parts[1]+parts[3] != "" && isMonth[parts[2]]
+	for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return r < 'a' || r > 'z' }) {
+		if marksTime := strings.Contains(marks, " "+word+" ") && name[0] <= '9'; !marksTime && !isMonth[word] {
+			return false
+		}
+	}
+	return strings.ContainsAny(name, "0123456789") && !neverValue.MatchString(name)
 }
 
 func isWholeNumber(name string) bool { return isDigits(name) && (name[0] != '0' || name == "0") }
@@ -128,7 +138,7 @@ const (
 
 // asItIs returns a name, and what else would stand for it in the result of savedAs.
 func asItIs(name string) []string {
-	if isWholeNumber(name) && len(name) >= len("46458") && len(name) <= len("20270312") {
+	if compactTime.MatchString(name) {
 		return []string{name, anyDay}
 	} else if !isWholeNumber(name) && isValue(name) {
 		return savedAs(name)[:2]
@@ -140,6 +150,9 @@ func asItIs(name string) []string {
 func savedAs(name string) []string {
 	forms, whole := []string{name}, cmp.Or(strings.TrimLeft(name, "0"), "0")
 	if !isValue(name) {
+		if sum := priced.FindStringSubmatch(name); sum != nil {
+			return append(forms, cmp.Or(strings.TrimLeft(sum[1]+sum[2], "0"), "0"))
+		}
 		return forms
 	} else if value, err := strconv.ParseFloat(name, 64); err != nil {
 		return append(forms, akin, anyDay, "0", "1") // A truth value or a time of day is one of the last two.

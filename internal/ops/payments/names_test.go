@@ -3,8 +3,12 @@ package payments
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
 )
 
 // spellings has names, and what one spreadsheet or another makes of each.
@@ -79,7 +83,7 @@ func TestARefusedNameIsGivenItsLineAndACureThatKeepsItsKey(t *testing.T) {
 
 // twinsOf returns the doubts about a file of deposits, where the ledger has others of 500.
 func twinsOf(f *file, unlisted ...string) (d doubts) {
-	all, _ := f.linesInDoubt()
+	all := f.linesInDoubt()
 	for _, id := range unlisted {
 		all = append(all, Payment{Key: key{"north.ana", id}.in(""), Amount: 500})
 	}
@@ -179,5 +183,105 @@ func TestARefusalNamesSomePaymentsAndCountsAllEvenWithNoAmount(t *testing.T) {
 	}
 	if rows := strings.Split(fmt.Sprint(d.err(0)), "\n"); len(rows) != maxNamed+3 || rows[maxNamed+1] != "and 30 more" || d.err(1226) != nil {
 		t.Error(d.err(1226), rows)
+	}
+}
+
+// LibreOffice Calc made the first three of these. A currency's letters cannot be told from a reference's, so the ledger must show that one.
+func TestAPaidLineIsRefusedUnderAnyValue(t *testing.T) {
+	for was, forms := range map[string][]string{
+		"1234e005": {"123400000"}, "SEP-10234": {"sep-34", "3044169"}, "RM100": {"100", "RM100.00"},
+		"03-04-27": {"04-03-27"}, "3-1-2027": {"03-01-27"}, "2027-03-12": {"20270312"}, "7.12": {"7.1"}, "7.1": {"7.12", "7.10"},
+		"2027-03-12T22:05:40":     {"2027-03-12T10:05:40PM", "2027-03-12-2205", "2027-03-12T220540", "2027-03-12-22:06", "20270312220540"},
+		"2027-01-09T10:20:59.678": {"2027-01-09T10:20:59", "2027-01-09T10:21:00", "2027-01-09T10:20:59.7", "2027-01-09", "20:59.7"},
+	} {
+		for _, now := range forms {
+			if f, err := toAna(now); err == nil && twinsOf(f, was).sum != 500 {
+				t.Errorf("%s is paid again as %s", was, now)
+			}
+			if f, err := toAna(marked(now)); now != "RM100.00" && (err != nil || twinsOf(f, was).sum != 500) {
+				t.Errorf("%s is paid again as %s, or gets %v", was, marked(now), err)
+			}
+		}
+	}
+}
+
+func TestNoNameThatCalcRespeltPassesForText(t *testing.T) {
+	for _, name := range []string{"1234e005", "SEP-10234", "007E000123", "-12e-3", "12e-2027", "3e003-", "sep-32027mon", "SEP-1Di"} {
+		if _, err := toAna(name); err == nil {
+			t.Errorf("%s is paid", name)
+		}
+	}
+}
+
+func TestAPaidTimeIsRefusedInAnyFormat(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		moment := time.Unix(1_800_000_000+dice.Int64N(1e7), 0).UTC()
+		for _, format := range []string{"20060102", "060102", "02012006", "3:04", "2006.002", "1504", "Jan-06", "04:05.0", "200601021504", "1.2.06"} {
+			was, now := moment.Format("2006-01-02T15:04:05"), moment.Format(format)
+			if f, err := toAna(now); err == nil && twinsOf(f, was).sum != 500 {
+				t.Fatalf("%s is paid again as %s", was, now)
+			}
+		}
+	}
+}
+
+func TestAnUntouchedFileCanBeFinishedAfterAnyInterruption(t *testing.T) {
+	files := [][]string{
+		{"01.01.2027", "02.01.2027", "01.02.2027", "02.02.2027"},
+		{"1", "1.1", "1.2", "2", "2.1", "2.2", "2.3"},
+		{"7.1", "7.10", "7.12"},
+		{"202701090010", "202701090011"},
+		{"1799494000100000000", "1799494000137000001"},
+		{"2027-1", "2027-1901"},
+		{"2027-01-09", "2027-01-09-2", "2027-01-09_2"},
+		{"2027-01-09T10:15:20Z", "2027-01-09T10:20:15.345Z", "2027-01-09T10:20:58.250Z", "2027-01-09T10:20:59Z"},
+	}
+	for _, format := range []string{"7.%d", "2027.%d", "1000000000%02d", "2027010900%02d", "2027-01-09-%d", "2027-01-09T10:15:20.%03dZ"} {
+		var ids []string
+		for n := range 40 {
+			ids = append(ids, fmt.Sprintf(format, n+1))
+		}
+		files = append(files, ids)
+	}
+	for _, ids := range files {
+		f, err := toAna(strings.Fields("#" + strings.Join(ids, " #"))...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines := slices.Collect(f.lines)
+		for subset := range 1 << min(len(ids), 7) {
+			h := held{new(Batch), map[client.Key]Payment{}, nil}
+			for i, l := range lines {
+				if l.Line = 0; subset>>(i%7)&1 == 1 {
+					h.add(l)
+				}
+			}
+			var d doubts
+			if h.compare(lines, &d); d.count > 0 {
+				t.Fatalf("%v after the lines %b: %v", ids, subset, &d)
+			}
+		}
+	}
+}
+
+func TestCheckingAHalfPaidFileTakesWorkInProportionToItsLength(t *testing.T) {
+	// Allocations stand for time, since they do not depend on how busy the machine is.
+	work := func(half int) float64 {
+		var ids, unlisted []string
+		for n := range int64(half) {
+			moment := time.Unix(1_800_000_000+97*n, 0).UTC().Format("2006-01-02T15:04:05")
+			ids, unlisted = append(ids, fmt.Sprint(100_000+n), "#"+moment), append(unlisted, fmt.Sprint("card-", n), fmt.Sprint("00", n))
+		}
+		return testing.AllocsPerRun(1, func() {
+			f, err := toAna(ids...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			twinsOf(f, unlisted...)
+		})
+	}
+	if growth := work(400) / work(100); growth > 6 {
+		t.Errorf("four times the lines take %.1f times the work", growth)
 	}
 }

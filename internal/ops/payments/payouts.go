@@ -52,7 +52,7 @@ type Progress struct {
 // It calls report very often, on the caller's goroutine.
 func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progress)) (t Tally, err error) {
 	check := func() error { return f.check(ctx, c, report) }
-	err = InTurn(ctx, c, f.claim(Claim{Market: f.market}), f.Queueing, check, func(turn *Turn) (err error) {
+	err = InTurn(ctx, c, f.claim(Claim{Markets: []string{f.market}}), f.Queueing, check, func(turn *Turn) (err error) {
 		t, err = f.send(ctx, c, turn, report)
 		return err
 	})

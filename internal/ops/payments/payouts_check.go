@@ -99,7 +99,7 @@ func (f *Payouts) checkDoubts(d *doubts, bettors map[string]bool) error {
 	if first < 0 {
 		return nil
 	}
-	lines, _ := f.linesInDoubt()
+	lines := f.linesInDoubt()
 	d.noteTwins(lines)
 	d.noteStrangers(lines, bettors)
 	if err := d.err(f.Others); err != nil {

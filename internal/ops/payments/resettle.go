@@ -24,7 +24,7 @@ func (f *Payouts) Resettle(ctx context.Context, c *client.Client, wrong int64, r
 		f.wrong = &wrongPayouts{vouched: wrong}
 		return f.check(ctx, c, report)
 	}
-	claim := f.claim(Claim{Market: f.market})
+	claim := f.claim(Claim{Markets: []string{f.market}})
 	claim.Add("resettle", wrong)
 	err = InTurn(ctx, c, claim, f.Queueing, check, func(turn *Turn) error {
 		err := f.reverse(ctx, c, &done, report)

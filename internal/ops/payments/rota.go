@@ -1,10 +1,7 @@
 package payments
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,13 +10,13 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // rota says whose turn it is. The ledger keeps it as the records of a market that is never created: each is a resolve of a payout,
 // which moves no money, and whose request id is a mark. The ledger puts them in one order, so all who replay them agree.
 type rota struct {
 	name   string
+	asked  bool   // This run has sent a request for the turn, which may have arrived.
 	length uint64 // At the last read.
 	holder
 }
@@ -32,35 +29,6 @@ type holder struct {
 	freeAt uint64 // The last position at which it was nobody's turn.
 }
 
-// Claim says what a run does, and on which market, or else in which batch.
-type Claim struct {
-	Market, Batch string
-	digest        [10]byte
-}
-
-// Add takes one line of the file, or anything else that tells the run from another. The order does not count.
-func (c *Claim) Add(fields ...any) {
-	sum := sha256.Sum256(fmt.Appendln(nil, fields...))
-	subtle.XORBytes(c.digest[:], c.digest[:], sum[:])
-}
-
-// rota returns the name of the claim's rota. Each loss begins new ones, since it may have kept only half of a turn.
-func (c *Claim) rota(ctx context.Context, from *client.Client) (string, error) {
-	status, err := from.Status(ctx)
-	if err != nil || status.Generation == nil {
-		return "", cmp.Or(err, fmt.Errorf("%s has no ledger yet: see homeward status", status.GetNode()))
-	}
-	name := cmp.Or(c.Market, strings.ToLower(strings.Join(strings.Fields(c.Batch), " "))) // People type a batch's name.
-	if len(status.Generation.Earlier) > 0 {
-		name += " " + status.Generation.Id
-	}
-	sum := sha256.Sum256([]byte(name))
-	if home, _, ok := strings.Cut(c.Market, "."); ok {
-		return fmt.Sprintf("%s.files-of-%x", home, sum[:12]), nil
-	}
-	return fmt.Sprintf("%s-%x-turn", schema.DepositsRota, sum[:12]), nil
-}
-
 type step string
 
 const (
@@ -69,7 +37,22 @@ const (
 	finished step = "done" // Every key of the file is decided, so no run of it can pay anything more.
 )
 
-const markAccount = "homeward"
+const noteAccount = "homeward"
+
+// isNote passes over any record that another role could have written, such as a rejected bet.
+func isNote(r *client.Record) bool {
+	return r.Kind == client.KindPayout && r.Outcome == client.Aborted && r.Account == noteAccount
+}
+
+// whyNotNoted takes the answer to a resolve that writes a mark, or a batch's keys.
+func whyNotNoted(receipt client.Receipt, err error) error {
+	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+		return doubt.Cause // Its advice is for the sender of a payment.
+	} else if err == nil && !isNote(receipt.Record) {
+		return fmt.Errorf("somebody has sent a payout from %s under the request id %s", receipt.Market, receipt.RequestId)
+	}
+	return err
+}
 
 type mark struct {
 	step      step
@@ -79,10 +62,9 @@ type mark struct {
 	at        time.Time
 }
 
-// markOf passes over any record that another role could have written, such as a rejected bet.
 func markOf(r *client.Record) (_ mark, ok bool) {
 	parts := strings.Split(r.RequestId, ":")
-	if len(parts) != 4 || r.Kind != client.KindPayout || r.Outcome != client.Aborted || r.Account != markAccount {
+	if len(parts) != 4 || !isNote(r) {
 		return mark{}, false
 	}
 	freeAt, err := strconv.ParseUint(parts[3], 10, 64)
@@ -111,11 +93,11 @@ func (h *holder) apply(m mark) {
 
 func (r *rota) write(ctx context.Context, c *client.Client, s step, file, run string) error {
 	id := fmt.Sprintf("%s:%s:%s:%d", s, file, run, r.freeAt)
-	_, err := c.ResolveBet(ctx, key{markAccount, id}.in(r.name))
-	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
-		err = doubt.Cause // Its advice is for the sender of a payment.
+	receipt, err := c.ResolveBet(ctx, key{noteAccount, id}.in(r.name))
+	for zeros := "0"; err == nil && !isNote(receipt.Record); zeros += "0" { // A payout has used that key, and these spell the same mark.
+		receipt, err = c.ResolveBet(ctx, key{noteAccount, fmt.Sprintf("%s:%s:%s:%s%d", s, file, run, zeros, r.freeAt)}.in(r.name))
 	}
-	if err != nil {
+	if err := whyNotNoted(receipt, err); err != nil {
 		return fmt.Errorf("the turn could not be recorded: %w", err)
 	}
 	return nil

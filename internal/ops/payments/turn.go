@@ -11,6 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 )
 
@@ -18,6 +21,7 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// endingPatience bounds the end of a turn, which goes on after an interrupt.
 	endingPatience = 15 * time.Second
+	rotasAtOnce    = 64
 )
 
 // Queueing says what a run does if it is another file's turn.
@@ -35,33 +39,33 @@ type Queueing struct {
 // since a paused run would go on paying when it woke. Runs of the same lines share a turn, so a killed run's successor just goes on.
 type Turn struct {
 	Queueing
-	client    *client.Client
-	file, run string
-	rota      rota
-	asked     bool // This run has sent a request for the turn, which may have arrived.
-	inDoubt   atomic.Bool
+	client     *client.Client
+	file, run  string
+	rotas      []*rota
+	generation *pb.Generation // The one in which the run began.
+	inDoubt    atomic.Bool
 }
 
 // InTurn calls check, which must send nothing and may be called again, and then pay.
-// No other run on the claim's market or batch pays from the start of the last check to the end of pay.
+// No run whose claim overlaps this one pays from the start of the last check to the end of pay.
 func InTurn(ctx context.Context, c *client.Client, claim Claim, q Queueing, check func() error, pay func(*Turn) error) error {
-	t := &Turn{Queueing: q, client: c, file: fmt.Sprintf("%x", claim.digest), run: strings.ToLower(rand.Text()[:12])}
-	err := t.checkAndTake(ctx, claim, check)
+	t := &Turn{Queueing: q, client: c, file: fmt.Sprintf("%x", claim.digest), rotas: claim.rotas()}
+	err := t.begin(ctx, claim, check)
 	if err != nil {
 		err = fmt.Errorf("nothing was sent: %w", err)
 	} else if err = pay(t); err == nil {
-		if err = t.confirm(ctx, claim, check); err != nil {
+		if err = t.confirm(ctx, check); err != nil {
 			err = fmt.Errorf("everything was sent, but it may not all stand, and it is safe to run this again: %w", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endingPatience)
 	defer cancel()
 	if err == nil {
-		if err := t.rota.write(ctx, c, finished, t.file, t.run); err != nil {
+		if err := t.end(ctx, finished); err != nil {
 			return fmt.Errorf("everything is made, but other files must wait until you run this again, which is safe: %w", err)
 		}
-	} else if t.asked && !t.inDoubt.Load() {
-		_ = t.rota.write(ctx, c, left, t.file, t.run) // The first error says more. If this fails too, the next file is told what to do.
+	} else if !t.inDoubt.Load() {
+		_ = t.end(ctx, left) // The first error says more. If this fails too, the next file is told what to do.
 	}
 	return err
 }
@@ -74,36 +78,83 @@ func (t *Turn) Note(err error) {
 	}
 }
 
-// checkAndTake checks first, so that a run which is refused, or is killed during its check, holds up no other file.
-func (t *Turn) checkAndTake(ctx context.Context, claim Claim, check func() error) (err error) {
-	if t.rota.name, err = claim.rota(ctx, t.client); err != nil {
+func (t *Turn) begin(ctx context.Context, claim Claim, check func() error) error {
+	status, err := t.client.Status(ctx)
+	if t.generation = status.GetGeneration(); err != nil || t.generation == nil {
+		return cmp.Or(err, fmt.Errorf("%s has no ledger yet: see homeward status", status.GetNode()))
+	}
+	t.run = strings.ToLower(rand.Text()[:12]) + suffixOf(t.generation)
+	if !claim.EndsHalt {
+		if err := t.awaitEndOfLoss(ctx); err != nil {
+			return err
+		}
+	}
+	if err := t.checkAndTake(ctx, check); err != nil || claim.Batch == nil {
 		return err
-	} else if err := t.await(ctx); err != nil {
+	}
+	return claim.Batch.record(ctx, t.client)
+}
+
+// suffixOf ends the name of each run of a generation. None outlives a loss, which may have kept only the first half of its turn.
+func suffixOf(g *pb.Generation) string { return fmt.Sprintf("-%.8s", g.Id) }
+
+func (t *Turn) hasStopped(run string) bool {
+	return slices.Contains(t.Stopped, run) || slices.ContainsFunc(t.generation.Earlier, func(g *pb.Generation) bool { return strings.HasSuffix(run, suffixOf(g)) })
+}
+
+// awaitEndOfLoss comes before the check, which would miss whatever is still to be put back, and before the turn, which books resend needs.
+func (t *Turn) awaitEndOfLoss(ctx context.Context) error {
+	for until := time.Now().Add(t.Wait); t.generation.Halt != ""; time.Sleep(pollInterval) {
+		halts, _, err := t.client.ListHalts(ctx) // Any shard will do, since books resend has its turns before it ends the halt in one.
+		if err != nil || !slices.ContainsFunc(halts, func(h *client.Halt) bool { return h.Id == t.generation.Halt }) {
+			return err
+		} else if time.Now().After(until) {
+			return errors.New("the ledger is halted after a loss, and may lack payments that this would repeat: have an admin run homeward books resend first")
+		}
+	}
+	return nil
+}
+
+// checkAndTake checks first, so that a run which is refused, or is killed during its check, holds up no other file.
+func (t *Turn) checkAndTake(ctx context.Context, check func() error) error {
+	if err := eachRota(ctx, t.rotas, t.await); err != nil {
 		return err
 	} else if err := check(); err != nil {
 		return err
 	}
-	checkedAt := t.rota.length
-	for t.asked = true; !slices.Contains(t.rota.runs, t.run); {
-		if err := t.rota.write(ctx, t.client, asked, t.file, t.run); err != nil {
-			return err
-		} else if err := t.await(ctx); err != nil {
+	var othersWrote atomic.Bool
+	take := func(ctx context.Context, r *rota) error {
+		checkedAt := r.length
+		for r.asked = true; !slices.Contains(r.runs, t.run); {
+			if err := r.write(ctx, t.client, asked, t.file, t.run); err != nil {
+				return err
+			} else if err := t.await(ctx, r); err != nil {
+				return err
+			}
+		}
+		othersWrote.CompareAndSwap(false, r.length != checkedAt+1)
+		return nil
+	}
+	// The batch's and the next are taken alone. Otherwise a file and its copy could each get some, and both be refused.
+	second := min(2, len(t.rotas))
+	for _, some := range [][]*rota{t.rotas[:1], t.rotas[1:second], t.rotas[second:]} {
+		if err := eachRota(ctx, some, take); err != nil {
 			return err
 		}
 	}
-	if othersWrote := t.rota.length != checkedAt+1; othersWrote {
+	if othersWrote.Load() {
 		return check()
 	}
 	return nil
 }
 
 // await returns once it has read that it is no other file's turn.
-func (t *Turn) await(ctx context.Context) error {
-	for r, until := &t.rota, time.Now().Add(t.Wait); ; {
+func (t *Turn) await(ctx context.Context, r *rota) error {
+	for until := time.Now().Add(t.Wait); ; {
 		if err := r.read(ctx, t.client); err != nil {
 			return err
 		}
-		switch gone := slices.IndexFunc(r.runs, func(run string) bool { return slices.Contains(t.Stopped, run) }); {
+		switch gone := slices.IndexFunc(r.runs, t.hasStopped); {
 		case gone >= 0:
 			if err := r.write(ctx, t.client, left, r.file, r.runs[gone]); err != nil {
 				return err
@@ -122,11 +173,32 @@ func (t *Turn) await(ctx context.Context) error {
 }
 
 // confirm checks again if the turn was taken away, since another run may then have reversed what this one was told is paid.
-func (t *Turn) confirm(ctx context.Context, claim Claim, check func() error) error {
-	if name, err := claim.rota(ctx, t.client); name != t.rota.name {
+func (t *Turn) confirm(ctx context.Context, check func() error) error {
+	if status, err := t.client.Status(ctx); status.GetGeneration().GetId() != t.generation.Id {
 		return cmp.Or(err, errors.New("the ledger was salvaged or restored meanwhile"))
-	} else if err := t.rota.read(ctx, t.client); err != nil || slices.Contains(t.rota.runs, t.run) {
+	}
+	err := eachRota(ctx, t.rotas, func(ctx context.Context, r *rota) error { return r.read(ctx, t.client) })
+	if err != nil || !slices.ContainsFunc(t.rotas, func(r *rota) bool { return !slices.Contains(r.runs, t.run) }) {
 		return err
 	}
 	return check()
+}
+
+func (t *Turn) end(ctx context.Context, how step) error {
+	return eachRota(ctx, t.rotas, func(ctx context.Context, r *rota) error {
+		if !r.asked {
+			return nil
+		}
+		return r.write(ctx, t.client, how, t.file, t.run)
+	})
+}
+
+// eachRota goes on after an error, so that no write is given up in doubt because another failed.
+func eachRota(ctx context.Context, rotas []*rota, do func(context.Context, *rota) error) error {
+	var group errgroup.Group
+	group.SetLimit(rotasAtOnce)
+	for _, r := range rotas {
+		group.Go(func() error { return do(ctx, r) })
+	}
+	return group.Wait()
 }

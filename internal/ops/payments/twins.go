@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -32,12 +33,15 @@ func (p Payment) String() string {
 // mayHaveTwin reports whether it has a name that is not text.
 func (p Payment) mayHaveTwin() bool { return isValue(p.RequestID) || isValue(p.Account) }
 
-// CheckTwins refuses new lines that may be other payments of their account or market, as 7 may be 007, unless those add up to others.
-// It reads nothing for lines whose names are text, or for accounts that isUnused vouches for.
-func CheckTwins(ctx context.Context, c *client.Client, lines []Payment, isUnused func(account string) bool, others int64) error {
+// CheckTwins refuses new lines that may be other payments of their account or market, unless those add up to others. Those count
+// which the batch listed and the file does not, and any that a line resembles, as 7 does 007. It reads no account that isUnused vouches for.
+func (b *Batch) CheckTwins(ctx context.Context, c *client.Client, lines iter.Seq[Payment], isUnused func(account string) bool, others int64) error {
+	if err := b.read(ctx, c); err != nil {
+		return fmt.Errorf("read the batch's earlier lines: %w", err)
+	}
 	books := map[client.Key][]Payment{} // By market, or else by account.
-	for _, l := range lines {
-		if l.mayHaveTwin() {
+	for l := range lines {
+		if l.mayHaveTwin() || len(b.unlisted) > 0 {
 			book := client.Key{Market: l.Market}
 			if l.Market == "" {
 				book.Account = l.Account
@@ -52,7 +56,7 @@ func CheckTwins(ctx context.Context, c *client.Client, lines []Payment, isUnused
 	group.SetLimit(booksAtOnce)
 	for book, lines := range books {
 		group.Go(func() (err error) {
-			h := held{map[client.Key]Payment{}, map[string]bool{}}
+			h := held{b, map[client.Key]Payment{}, map[string]bool{}}
 			if book.Market != "" {
 				err = h.addMarket(ctx, c, book.Market)
 			} else if !isUnused(book.Account) {
@@ -63,38 +67,49 @@ func CheckTwins(ctx context.Context, c *client.Client, lines []Payment, isUnused
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			all := slices.Clone(lines)
-			for _, l := range lines {
-				_, made := h.payments[l.Key]
-				anyNew = anyNew || !made
-				delete(h.payments, l.Key)
-			}
-			for _, unlisted := range h.payments {
-				all = append(all, unlisted)
-			}
-			d.noteTwins(all)
-			d.noteStrangers(lines, h.bettors)
+			anyNew = h.compare(lines, &d) || anyNew
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil || !anyNew || d.count == 0 {
+	if err := group.Wait(); err != nil || !anyNew {
 		return err
 	}
 	return d.err(others)
 }
 
-// held is what one account or market has accepted under names that are not text.
+// held is what one account or market has accepted, but for bets, and its bettors whose names could be respelt.
 type held struct {
+	batch    *Batch
 	payments map[client.Key]Payment
 	bettors  map[string]bool
 }
 
 func (h held) add(p Payment) {
-	if p.Kind == client.KindBet && isValue(p.Account) {
-		h.bettors[p.Account] = true
-	} else if p.Kind != client.KindBet && p.mayHaveTwin() {
+	if p.Kind != client.KindBet {
 		h.payments[p.Key] = p
+	} else if len(savedAs(p.Account)) > 1 {
+		h.bettors[p.Account] = true
 	}
+}
+
+// compare takes the lines of that account or market, and reports whether any is new.
+func (h held) compare(lines []Payment, d *doubts) (anyNew bool) {
+	all := slices.Clone(lines)
+	for _, l := range lines {
+		_, made := h.payments[l.Key]
+		anyNew = anyNew || !made
+		delete(h.payments, l.Key)
+	}
+	for _, p := range h.payments {
+		if h.batch.leftOut(p) {
+			d.add(p.Amount, "another file of this batch has made %v, which this one does not list", p)
+		} else if len(savedAs(p.RequestID))+len(savedAs(p.Account)) > 2 {
+			all = append(all, p)
+		}
+	}
+	d.noteTwins(all)
+	d.noteStrangers(lines, h.bettors)
+	return anyNew
 }
 
 func (h held) addAccount(ctx context.Context, c *client.Client, account string) error {

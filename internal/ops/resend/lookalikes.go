@@ -17,23 +17,32 @@ func (r *row) readNames(names *payments.Names, line int) (err error) {
 	return nil
 }
 
-// claim makes one batch of all the files that are sent after one loss. It takes no market's turn:
-// a file of payouts that waits for the halt to end has that turn, and only this command ends the halt.
-func (f *File) claim() payments.Claim {
-	claim := payments.Claim{Batch: "books resend"}
-	for kind, requests := range f.byKind {
+// claim makes one batch of all the files that are sent after one loss. It has the turn of each market that it pays from.
+func (s *sender) claim() payments.Claim {
+	claim := payments.Claim{Batch: s.batch, EndsHalt: true}
+	for kind, requests := range s.byKind {
 		for _, request := range requests {
 			claim.Add(kind, request)
 		}
 	}
+	for _, request := range s.requests("payout", "reversal", "void") {
+		claim.Markets = append(claim.Markets, keyOf(request).Market)
+	}
+	for line := range s.payments {
+		claim.Cover(line)
+	}
 	return claim
+}
+
+func (f *File) payments(yield func(payments.Payment) bool) {
+	for key, line := range f.lines {
+		if !yield(payments.Payment{Key: key, Amount: f.amounts[key], Line: line}) {
+			return
+		}
+	}
 }
 
 // findLookalikes refuses a line that may be a request which survived, and would pass for a lost one.
 func (s *sender) findLookalikes(ctx context.Context) error {
-	var lines []payments.Payment
-	for key, line := range s.lines {
-		lines = append(lines, payments.Payment{Key: key, Amount: s.amounts[key], Line: line})
-	}
-	return payments.CheckTwins(ctx, s.client, lines, func(string) bool { return false }, s.Others)
+	return s.batch.CheckTwins(ctx, s.client, s.payments, func(string) bool { return false }, s.Others)
 }

@@ -40,10 +40,11 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	s := &sender{File: f, client: c, loss: status.GetGeneration().GetId(), onHold: everyShardOnHold, faults: map[int]error{}, leftOut: map[int]error{}}
+	s.batch = payments.NewBatch("books resend in generation "+s.loss, maps.Keys(f.lines))
 	check := func() error {
 		return s.do(ctx, s.checkVoids, s.checkHold, s.findLookalikes, s.checkMarkets)
 	}
-	err = payments.InTurn(ctx, c, f.claim(), f.Queueing, check, func(turn *payments.Turn) error {
+	err = payments.InTurn(ctx, c, s.claim(), f.Queueing, check, func(turn *payments.Turn) error {
 		s.turn = turn
 		return s.sendInOrder(ctx)
 	})
@@ -105,6 +106,7 @@ func (s *sender) do(ctx context.Context, steps ...func(context.Context) error) e
 type sender struct {
 	*File
 	client *client.Client
+	batch  *payments.Batch
 	turn   *payments.Turn
 	loss   string
 	onHold bool

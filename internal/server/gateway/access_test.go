@@ -34,9 +34,9 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 // in the gateway's table therefore cannot pass for what was meant.
 var granted = map[role]string{
 	roleBets:       "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel GetEntry ReadAccount ReadAccounts",
-	roleFunds:      "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
+	roleFunds:      "GetStatus ListHalts GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
 	roleSettling:   "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout ReversePayout ResolveReversal MoveFunds ListHalts ListMarkets ReadFeed GetEntry ReadAccount ReadAccounts",
-	roleCashier:    "GetStatus GetBet ReadMarket ReadMarkets MoveFunds Deposit Withdraw ResolveEntry GetEntry ReadAccount ReadAccounts",
+	roleCashier:    "GetStatus ListHalts GetBet ReadMarket ReadMarkets MoveFunds Deposit Withdraw ResolveEntry GetEntry ReadAccount ReadAccounts",
 	roleCompliance: "GetStatus GetBet ReadMarket ReadMarkets MoveFunds SetAccountStatus SetAccountLimit ResolveEntry GetEntry ReadAccount ReadAccounts",
 	roleTrading:    "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets CheckMarkets SetMarketStatus SetMarketStatuses Halt Resume ListHalts ListMarkets AmendMarket AmendMarkets ResolveAmendment",
 	roleRead:       "GetStatus GetBet ReadMarket ReadMarkets ListHalts ListMarkets ReadFeed view GetEntry ReadAccount ReadAccounts",

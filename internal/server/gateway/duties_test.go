@@ -77,5 +77,6 @@ func TestNoSettlerCanMarkTheTurnsOfDeposits(t *testing.T) {
 	h.raiseProtocol()
 	const key = `{"market":"north.files-of-deposits-3f-turn","account":"homeward","requestId":"done:f:r:0"`
 	wantError(t, h.post("MarketService/ResolvePayout", key+`}`), "invalid_argument", "files of deposits")
+	wantError(t, h.post("MarketService/PayOut", key+`,"amount":"1"}`), "invalid_argument", "files of deposits")
 	wantError(t, h.post("MarketService/ReversePayout", key+`,"payoutRequestId":"done:f:r:0"}`), "invalid_argument", "files of deposits")
 }

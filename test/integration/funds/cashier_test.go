@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -100,11 +99,12 @@ func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
 			b.command(fails, file(changed, "new"), "nothing was sent", "line 2", "spreadsheet")
 		}
 		b.command(succeeds, original)
+		b.command(fails, file("#007", "8", "#1.1", "123456789012345678"), "nothing was sent", "line 4", "under 1.10")
 		longer := file("#007", "8", "#1.10", "123456789012345678", "46662")
-		others := regexp.MustCompile(`give (--others \d+)`).FindStringSubmatch(b.command(fails, longer, "nothing was sent", "under okt-1"))[1]
-		b.command(fails, longer+" "+others+"0", "nothing was sent")
+		b.command(fails, longer, "nothing was sent", "line 6", "under okt-1", "give --others 10")
+		b.command(fails, longer+" --others 20", "nothing was sent")
 		for range 2 {
-			b.command(succeeds, longer+" "+others)
+			b.command(succeeds, longer+" --others 10")
 		}
 	}
 	b.command(succeeds, "account read north.ana", "balance 120")

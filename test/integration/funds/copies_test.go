@@ -2,8 +2,10 @@ package funds
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -32,6 +34,7 @@ type debt struct {
 	way, where string
 	forms      [][]string // Of each line's id.
 	lines      []line     // As the maker wrote them.
+	stopped    []string   // The runs that were killed.
 }
 
 func (b *bank) newDebt(seed uint64) *debt {
@@ -88,7 +91,10 @@ func (d *debt) drawCopy(dice *rand.Rand) []line {
 	return lines
 }
 
+const killAtEnd = -3
+
 // run pays a copy under its own sum, which catches nothing. It is interrupted after so many reports, if there are that many.
+// With killAtEnd it is killed instead, as its last answer comes, so that its turn is kept and no request is still to arrive.
 func (d *debt) run(lines []line, q payments.Queueing, reports int) (interrupted bool, _ error) {
 	ctx, interrupt := context.WithCancel(d.t.Context())
 	defer interrupt()
@@ -96,8 +102,12 @@ func (d *debt) run(lines []line, q payments.Queueing, reports int) (interrupted 
 	for _, l := range lines {
 		total += l.amount
 	}
+	killed := reports == killAtEnd
+	q.Stopped = d.stopped
 	err := d.pay(ctx, d.way, d.where, lines, total, q, func(p payments.Progress) {
-		if !p.Checking {
+		if killed && !p.Checking && p.Done == p.Total {
+			runtime.Goexit()
+		} else if !p.Checking {
 			if reports--; reports == 0 {
 				interrupt()
 			}
@@ -125,6 +135,7 @@ func (d *debt) paidTo(account string) map[string]int64 {
 }
 
 // runCopies runs a few at once, any of which may be refused. Those that were interrupted may have kept their turns, and are then run again.
+// Those that were killed are named as stopped from then on.
 func (d *debt) runCopies(round uint64) {
 	dice := rand.New(rand.NewPCG(d.seed, 1+round))
 	unfinished := make([][]line, 1+dice.IntN(3))
@@ -142,6 +153,14 @@ func (d *debt) runCopies(round uint64) {
 		if lines != nil {
 			_, _ = d.run(lines, payments.Queueing{}, 0)
 		}
+	}
+	probe := payments.Claim{Markets: []string{d.where}}
+	if d.way == "deposits" {
+		probe = payments.Claim{Batch: payments.NewBatch(d.where, nil)}
+	}
+	err := payments.InTurn(d.t.Context(), d.sdk, probe, payments.Queueing{}, func() error { return errors.New("it is nobody's turn") }, nil)
+	if _, runs, held := strings.Cut(err.Error(), "--stopped "); held {
+		d.stopped = append(d.stopped, strings.Split(runs, ",")...)
 	}
 }
 
@@ -183,7 +202,7 @@ func TestNoMixOfCopiesPaysALineTwiceOrSucceedsWithOneUnpaid(t *testing.T) {
 			finished.Add(1)
 		}
 	})
-	if finished.Load() < int64(len(debts)/3) {
+	if finished.Load() < int64(len(debts)/2) {
 		t.Errorf("only %d of %d files can be finished, so the test shows little", finished.Load(), len(debts))
 	}
 	t.Log(finished.Load(), "files were finished")

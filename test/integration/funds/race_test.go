@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
+	"github.com/kestrel-odds/homeward/internal/ops/resend"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -53,8 +54,20 @@ type line struct {
 	amount      int64
 }
 
-// pay runs a file of payouts from a market, or else of deposits in a batch.
+// pay runs a file of payouts from a market, or else of deposits in a batch. If way begins with "resent", books resend runs it.
 func (b *bank) pay(ctx context.Context, way, where string, lines []line, total int64, q payments.Queueing, report func(payments.Progress)) error {
+	if kind, resent := map[string]string{"resent payouts": "payout," + where, "resent deposits": "deposit,"}[way]; resent {
+		text := resend.Header + "\n"
+		for _, l := range lines {
+			text += fmt.Sprintf("%s,%s,%s,%d\n", kind, l.account, l.id, l.amount)
+		}
+		f, err := resend.Read(strings.NewReader(text), len(lines))
+		if err == nil {
+			f.Queueing = q
+			_, err = f.Send(ctx, b.sdk, true)
+		}
+		return err
+	}
 	text := payments.Header + "\n"
 	for _, l := range lines {
 		text += fmt.Sprintf("%s,%s,%d\n", l.account, l.id, l.amount)
@@ -97,22 +110,32 @@ func (b *bank) stake(name string) {
 
 func quietly(payments.Progress) {}
 
+// Each file of deposits has a batch of its own, so that only its spelling can give a copy away.
 func TestOneOfSeveralSpellingsOfAFileIsPaid(t *testing.T) {
 	b := open(t, oneOfEach)
-	for i, way := range []string{"payouts", "deposits"} {
+	for i, ways := range [][]string{
+		{"payouts", "payouts"}, {"deposits", "deposits"}, {"resent payouts", "resent payouts"},
+		{"resent deposits", "resent deposits"}, {"payouts", "resent payouts"}, {"deposits", "resent deposits"},
+	} {
 		name := fmt.Sprintf("south.n%d", i)
 		b.stake(name)
 		var runs sync.WaitGroup
-		for _, ids := range [][]string{{"#007", "#008"}, {"7", "8"}, {"8", "7"}, {"#007", "#008"}} {
+		for j, ids := range [][]string{{"#007", "#008"}, {"7", "8"}, {"#8.0", "#7.0"}, {"#007", "#008"}} {
 			runs.Go(func() {
-				err := b.payer(way, name)(t.Context(), ids, payments.Queueing{Wait: time.Minute}, quietly)
+				way, where := ways[j%2], name
+				if way == "deposits" {
+					where = fmt.Sprint(name, ids)
+				}
+				err := b.pay(t.Context(), way, where, []line{{name, ids[0], 100}, {name, ids[1], 100}}, 200, payments.Queueing{Wait: time.Minute}, quietly)
 				if err != nil && !strings.Contains(err.Error(), "does not explain") {
-					t.Errorf("%s: %v", way, err)
+					t.Errorf("%v: %v", ways, err)
 				}
 			})
 		}
 		runs.Wait()
-		b.awaitBalance(name, 200)
+		if paid := b.account(name).Balance; paid != 200 {
+			t.Errorf("%v: %d was paid, of the 200 that is owed", ways, paid)
+		}
 	}
 }
 
@@ -192,4 +215,53 @@ func TestARunThatEndsInDoubtKeepsItsTurn(t *testing.T) {
 	wantHeldUp(t, pay(t.Context(), []string{"7"}, payments.Queueing{}, quietly))
 	harness.Must(t, pay(t.Context(), []string{"#007"}, payments.Queueing{}, quietly))
 	b.awaitBalance("north.a", 100)
+}
+
+func TestATruthValueInAnotherLanguageIsPaidOnce(t *testing.T) {
+	b := open(t, oneOfEach)
+	for i, ids := range [][2]string{{"TRUE", "#WAAR"}, {"false", "#FALSCH"}, {"waar", "#WAAR"}, {"WAAR", "#TRUE"}} {
+		for j, way := range []string{"deposits", "resent deposits"} {
+			account := fmt.Sprintf("north.n%d-%d", i, j)
+			b.accept(client.Deposit{Account: account, RequestID: ids[0], Amount: 100})
+			if err := b.payer(way, account)(t.Context(), ids[1:], payments.Queueing{}, quietly); !strings.Contains(fmt.Sprint(err), "under another spelling") {
+				t.Errorf("%s: %s saved as %s ended with %v", way, ids[0], ids[1], err)
+			}
+		}
+	}
+	for _, id := range []string{"BONUS", "REFUND"} {
+		harness.Must(t, b.depositIn(id, id, quietly, "north.ana"))
+	}
+}
+
+func TestOneOthersHoldsThroughAnInterruptionAndForNoOtherFile(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.stake("north.m")
+	for i, way := range []string{"deposits", "payouts", "resent deposits"} {
+		amounts := map[string]int64{fmt.Sprint("north.ana", i): 30, fmt.Sprint("north.bo", i): 400}
+		payOne := func(account, id string) {
+			if way == "payouts" {
+				b.accept(client.Payout{Market: "north.m", Account: account, RequestID: id, Amount: amounts[account]})
+			} else {
+				b.accept(client.Deposit{Account: account, RequestID: id, Amount: amounts[account]})
+			}
+		}
+		file := func(id string) string {
+			var plain, resent string
+			for account, amount := range amounts {
+				plain, resent = plain+fmt.Sprintf("%s;%s;%d\n", account, id, amount), resent+fmt.Sprintf("deposit,,%s,%s,%d,,\n", account, id, amount)
+			}
+			return []string{"account deposit --batch " + id + " --file " + b.file(plain), "market payout north.m --file " + b.file(plain), b.resend(everyColumn + resent)}[i]
+		}
+		for account := range amounts {
+			b.accept(client.Deposit{Account: account, RequestID: "opening", Amount: 1})
+		}
+		b.command(fails, file("#2027-03-12")+" --others 430", "leave --others out")
+		for account := range amounts {
+			payOne(account, "2027-03-11")
+		}
+		b.command(fails, file("#2027-03-12"), "give --others 430")
+		payOne(fmt.Sprint("north.bo", i), "2027-03-12") // As a run that was interrupted leaves it.
+		b.command(succeeds, file("#2027-03-12")+" --others 430")
+		b.command(fails, file("#12-Mar")+" --others 430", "give --others 860")
+	}
 }

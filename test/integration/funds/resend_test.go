@@ -248,9 +248,9 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	b.awaitBalance("north.ana", 105)
 
 	const nextDay = everyColumn + "deposit,,north.ana,46456,100,,\n"
-	b.command(fails, b.resend(nextDay), "line 2", "under 3-9", "give --others 100")
-	b.command(fails, b.resend(nextDay)+" --others 105")
-	b.command(succeeds, b.resend(nextDay)+" --others 100")
+	b.command(fails, b.resend(nextDay), "nothing was sent", "under 3-9", "give --others 105")
+	b.command(fails, b.resend(nextDay)+" --others 100")
+	b.command(succeeds, b.resend(nextDay)+" --others 105")
 	b.awaitBalance("north.ana", 205)
 }
 

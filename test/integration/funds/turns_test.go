@@ -45,7 +45,7 @@ func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 	}
 	feed.AllKinds = true
 	harness.Must(t, read())
-	if got := fmt.Sprint(records); got != "map[north.files-of-deposits-BATCH-turn:2 north.m:2]" {
+	if got := fmt.Sprint(records); got != "map[north.files-of-deposits-BATCH:1 north.files-of-deposits-BATCH-turn:2 north.files-of-deposits-to-BATCH:2 north.m:2]" {
 		t.Errorf("the reader got %s", got)
 	}
 }
@@ -105,6 +105,63 @@ func TestATurnThatASalvageCutInTwoHoldsNothingUp(t *testing.T) {
 	harness.Must(t, pay(t.Context(), []string{"#007", "#008", "#009"}, payments.Queueing{}, quietly))
 	b.awaitBalance("north.a", 300)
 	b.command(succeeds, "books check")
+}
+
+func TestNoFileIsCheckedUntilWhatWasLostIsBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.stake("north.a")
+	b.AwaitEveryCopy()
+	b.Fault("kill", "south-1")
+	b.accept(client.Payout{Market: "north.a", Account: "north.a", RequestID: "win-1", Amount: 100})
+	b.accept(client.Deposit{Account: "north.a", RequestID: "007", Amount: 100})
+	b.salvageWithoutNorth()
+
+	var runs sync.WaitGroup
+	for want, run := range map[string]func(payments.Queueing) error{
+		"under win-1": func(q payments.Queueing) error {
+			return b.payer("payouts", "north.a")(t.Context(), []string{"right-1"}, q, quietly)
+		},
+		"under 007": func(q payments.Queueing) error {
+			return b.payer("deposits", "north.a")(t.Context(), []string{"7"}, q, quietly)
+		},
+		"--wrong is 0": func(q payments.Queueing) error {
+			f, err := payments.ReadPayouts(strings.NewReader(payments.Header+"\nnorth.a,right-2,150\n"), "north.a", payments.Options{Total: 150, Queueing: q})
+			if err == nil {
+				_, err = f.Resettle(t.Context(), b.sdk, 0, quietly)
+			}
+			return err
+		},
+	} {
+		if err := run(payments.Queueing{}); !strings.Contains(fmt.Sprint(err), "nothing was sent: the ledger is halted after a loss") {
+			t.Errorf("a file that does not wait ended with %v", err)
+		}
+		runs.Go(func() {
+			if err := run(payments.Queueing{Wait: 5 * time.Minute}); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("a file that waited ended with %v, and should say %q", err, want)
+			}
+		})
+	}
+	b.command(succeeds, b.resend(everyColumn+"payout,north.a,north.a,win-1,100,,\ndeposit,,north.a,#007,100,,\n"))
+	runs.Wait()
+	b.awaitBalance("north.a", 200)
+
+	// Earlier releases take their turns under this name in every generation, and name no generation in a run.
+	sum := sha256.Sum256([]byte("north.a"))
+	b.want("ABORTED", client.Resolve{Market: fmt.Sprintf("north.files-of-%x", sum[:12]), Account: "homeward", RequestID: "ask:file:earlier:0", Kind: client.KindPayout})
+	wantHeldUp(t, b.payer("payouts", "north.a")(t.Context(), []string{"win-1", "win-2"}, payments.Queueing{}, quietly))
+}
+
+func TestAPayoutUnderAMarksKeyKeepsNoTurnFromEnding(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.stake("north.a")
+	sum := sha256.Sum256([]byte("north.a"))
+	rota := fmt.Sprintf("north.files-of-%x", sum[:12])
+	b.want("ABORTED", client.Resolve{Market: rota, Account: "homeward", RequestID: "ask:file:killed:0", Kind: client.KindPayout})
+	b.want("UNKNOWN_MARKET", client.Payout{Market: rota, Account: "homeward", RequestID: "left:file:killed:0", Amount: 1})
+	harness.Must(t, b.payer("payouts", "north.a")(t.Context(), []string{"win-1"}, payments.Queueing{Stopped: []string{"killed"}}, quietly))
 }
 
 // whilePaying runs a file of two payouts, and calls do once it has its turn and has sent nothing.

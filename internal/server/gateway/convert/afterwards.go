@@ -84,7 +84,7 @@ func DecodeReversal(r *schema.Request, m reversing) error {
 	return cmp.Or(r.Validate(), SpareDepositsRota(r))
 }
 
-// SpareDepositsRota is for a settler's request that can abort a payout's key, which there would pass for a cashier's turn.
+// SpareDepositsRota is for a settler's request that can use a payout's key, which there would forge a cashier's turn, or keep it from ending.
 func SpareDepositsRota(r *schema.Request) error {
 	if strings.HasPrefix(r.Market, schema.DepositsRota) {
 		return fmt.Errorf("market %s is kept for the turns of files of deposits", r.Market)
@@ -115,5 +115,5 @@ func DecodeRelease(r *schema.Request, m releasing, amount *int64) error {
 
 func DecodePayout(r *schema.Request, m paying) error {
 	*r = schema.Request{Op: schema.PayOut, Key: DecodeKey(m, schema.PayOut), Amount: m.GetAmount()}
-	return r.Validate()
+	return cmp.Or(r.Validate(), SpareDepositsRota(r))
 }

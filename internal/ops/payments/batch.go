@@ -1,0 +1,90 @@
+package payments
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+// Batch is a file and all its copies, however they were edited or saved. It is to deposits what a market is to payouts.
+//
+// No rule of spelling tells a corrected id from a new payment. So a run records its keys under the batch's name before it pays, as
+// a rota records its marks. A payment that the batch has and the file does not list then counts as unexplained, whatever its names.
+type Batch struct {
+	market string
+	keys   iter.Seq[client.Key] // Of all the file's lines.
+
+	// These are as the last check found them.
+	unlisted   map[fingerprint]bool // The batch has these, and the file does not.
+	unrecorded []fingerprint        // The file has these, and the batch does not.
+}
+
+// fingerprint stands for a key. In a file of a million lines, a changed key passes for a listed one less than once in 10^13 times.
+type fingerprint [8]byte
+
+// printsPerRecord fill a request id, at 6 bits a character.
+const printsPerRecord = schema.MaxIDLength * 6 / 8 / len(fingerprint{})
+
+func fingerprintOf(k client.Key) fingerprint {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d/%s/%s/%s", k.Kind, k.Market, k.Account, k.RequestID))
+	return fingerprint(sum[:])
+}
+
+// NewBatch takes the keys of all of a file's lines. A name is typed by people, so its case and its spacing do not count.
+func NewBatch(name string, keys iter.Seq[client.Key]) *Batch {
+	return &Batch{market: schema.DepositsRota + "-" + digestOf(strings.ToLower(strings.Join(strings.Fields(name), " "))), keys: keys}
+}
+
+// leftOut reports whether another file of the batch listed a payment of money, and this one does not.
+func (b *Batch) leftOut(p Payment) bool {
+	return len(b.unlisted) > 0 && p.Amount > 0 && b.unlisted[fingerprintOf(p.Key)]
+}
+
+func (b *Batch) read(ctx context.Context, c *client.Client) error {
+	head, err := c.ReadMarket(ctx, client.Read{Market: b.market})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	b.unlisted, b.unrecorded = map[fingerprint]bool{}, nil
+	for r, err := range c.RecordsBackward(ctx, b.market, head.GetPosition()) {
+		if err != nil {
+			return err
+		} else if packed, err := base64.RawURLEncoding.DecodeString(r.RequestId); err == nil && isNote(r) && len(packed)%len(fingerprint{}) == 0 {
+			for one := range slices.Chunk(packed, len(fingerprint{})) {
+				b.unlisted[fingerprint(one)] = true
+			}
+		}
+	}
+	for k := range b.keys {
+		if listed := fingerprintOf(k); b.unlisted[listed] {
+			delete(b.unlisted, listed)
+		} else {
+			b.unrecorded = append(b.unrecorded, listed)
+		}
+	}
+	return nil
+}
+
+// record must succeed before any line is sent. A record that arrives late does no harm, since only keys that were paid count.
+func (b *Batch) record(ctx context.Context, c *client.Client) error {
+	notes := func(yield func(client.Request) bool) {
+		for some := range slices.Chunk(b.unrecorded, printsPerRecord) {
+			var packed []byte
+			for _, one := range some {
+				packed = append(packed, one[:]...)
+			}
+			if !yield(client.Resolve(key{noteAccount, base64.RawURLEncoding.EncodeToString(packed)}.in(b.market))) {
+				return
+			}
+		}
+	}
+	return c.SendAll(ctx, notes, func(_ client.Request, result client.Result) error { return whyNotNoted(result.Receipt, result.Err) })
+}
