@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/words"
 )
@@ -227,7 +228,30 @@ func (e examination) nodesCatchingUp() []Trouble {
 	if len(behind) == 0 || len(e.Waiting()) > 0 && !e.moving { // Without an owner, they may never.
 		return nil
 	}
-	return []Trouble{e.mending(behind.saying("is catching up", "are catching up"), "HomewardShortOfACopy")}
+	var found []Trouble
+	for _, n := range behind.where((*Node).hearsNobody) {
+		t := Trouble{
+			Level:    Warning,
+			Happened: Answer{n.Name + " cannot catch up", "It is running, but hears no other node."},
+			Do:       Answer{"Mend the links of " + n.Name, "Look at its peer port, and at its log. Restart nothing else meanwhile."},
+			Alert:    "HomewardShortOfACopy",
+		}
+		if n.Speaks < e.Protocol {
+			t.Do = Answer{"Install a newer release on " + n.Name, "The other nodes refuse it as too old."}
+		}
+		found = append(found, t)
+	}
+	if behind = slices.DeleteFunc(behind, (*Node).hearsNobody); len(behind) > 0 {
+		found = append(found, e.mending(behind.saying("is catching up", "are catching up"), "HomewardShortOfACopy"))
+	}
+	return found
+}
+
+// hearsNobody is false of a node that has only just started, and may still be dialling.
+func (n *Node) hearsNobody() bool {
+	const dialling = 10 * time.Second
+	peers := n.status.GetPeers()
+	return len(peers) > 0 && !slices.ContainsFunc(peers, func(p *pb.Peer) bool { return p.Heard || p.Silent.AsDuration() < dialling })
 }
 
 func (e examination) mending(what, alert string) Trouble {

@@ -12,17 +12,12 @@ func (d *Driver) FullIn() time.Duration { return time.Duration(d.fullIn.Load()) 
 
 func (d *Driver) forecast() {
 	var f space.Forecast
-	var before int64
 	for rest := 5 * time.Second; pause.For(d.stopping, rest) == nil; rest = space.SampleEvery {
 		disk := d.host.Status().Disk
 		used, left := disk.SizeBytes-disk.FreeBytes, disk.FreeBytes-disk.ReserveBytes
 		if disk.BudgetBytes > 0 {
 			used, left = disk.LogBytes, disk.BudgetBytes-disk.LogBytes
-			// A witness fills only in an outage. The healthy day before one would make its rate seem far lower.
-			if used <= before {
-				f = space.Forecast{}
-			}
-			before = used
+			f.KeepLatest() // A witness fills only in an outage, and then within one peak. A quiet hour before that says nothing.
 		}
 		d.fullIn.Store(int64(f.Add(time.Since(d.started), used, left)))
 	}

@@ -33,3 +33,6 @@ func (f *Forecast) Add(at time.Duration, used, left int64) time.Duration {
 	}
 	return max(time.Second, time.Duration(lasts))
 }
+
+// KeepLatest makes the next estimate go by the time since the latest sample alone.
+func (f *Forecast) KeepLatest() { f.samples = f.samples[max(0, len(f.samples)-1):] }

@@ -23,3 +23,14 @@ func TestAForecastGoesByTheLastDay(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietTimeNeedNotHideAPeak(t *testing.T) {
+	var f Forecast
+	for minute := range int64(600) {
+		f.Add(time.Duration(minute)*SampleEvery, minute, 1000)
+	}
+	f.KeepLatest()
+	if got := f.Add(600*SampleEvery, 599+100, 1000); got != 10*SampleEvery {
+		t.Errorf("at 100 bytes a sample, 1000 last %v", got)
+	}
+}
