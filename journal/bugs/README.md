@@ -512,6 +512,8 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [`status` said to wait, for ever, for a node that heard nobody](status-says-wait-for-a-node-that-hears-nobody.md)
+- [`status` gave the witness three times as long as it had, and said that plain bets went on](status-promises-more-than-is-left.md)
 - [Two commands passed for what they had not done, and an old role gained a right](a-command-passes-for-a-safeguard.md)
 - [`books check` took money that was held up for money that was lost](books-check-takes-a-wait-for-a-loss.md)
 - [`books check` never ended with 512 shards, and was quadratic in debts](books-check-does-not-scale.md)
