@@ -19,7 +19,7 @@ A window is meant to bound the work that queues for a shard. It counted every un
 - **A write that waits for something else is set aside.** Its replica sends a notice ahead of the answer, by the way that the answer will take, and the line frees its place and its stream's credit.
   That is for a store, an account's shard with no owner, an account's refunds, and a debit that waits for any of those. Between nodes the notice needs protocol 15.
 - **A shard that has had no owner for 400 ms has no window.** Its replicas answer the keys that they have, and hold the rest for 2 s. A failover is over by then, so a flood still does not pile up for the next owner.
-- A write that finds a store's queue full is asked back after as long as that queue has stood, and not after 50 ms. A release or a payout that is refused while its account's shard is stopped is asked back after 2 s. At 50 ms, a test's client was swamped by its own retries.
+- A write that finds a store's queue full is asked back after as long as that queue has stood, and not after 50 ms. A release or a payout that is refused while its account's shard is stopped is asked back after 2 s. A funded bet for a market with no owner is asked back after a tenth of the outage so far, up to 1 s. At 50 ms, a test's client was swamped by its own retries.
 
 | Not built | Why |
 | --- | --- |

@@ -290,6 +290,15 @@ func TestAHaltStopsWithdrawalsAndNoDepositOrFreeze(t *testing.T) {
 	r.want("a freeze", r.call(freeze(ana, "f")), "accepted")
 }
 
+func TestFundedBetsAreAskedBackLaterAsAnOutageLasts(t *testing.T) {
+	for outage, want := range map[time.Duration]string{2 * time.Second: "200ms", time.Minute: "1s"} {
+		r := newCallsRig(t)
+		r.owner, r.ownerless, r.now = south, true, r.now.Add(outage)
+		r.ask(fundedBet("b", 1))
+		r.want(r.effects.Replies[0].Answer.RetryAfter, want)
+	}
+}
+
 func TestNoMoneyLeavesAMarketForAShardThatRefusesBets(t *testing.T) {
 	r := newFundsRig(t)
 	bet := fundedBet("b", 10)

@@ -79,6 +79,11 @@ func (p *payments) consult(c *calls, q *queued) {
 		c.turnAway(q)
 	case req.NeedsAccount():
 		p.readAccount(c, q, true)
+	case why != nil && !q.forwarded():
+		// A plain bet would be held. These are not, so in a long outage they must not all come back at once, again and again.
+		a := retryAnswer(*why)
+		a.RetryAfter = min(max(c.now.Since(p.ownedAt)/10, retryHint), stoppedRetryHint/2)
+		c.reply(q.Ticket, a)
 	case why != nil:
 		c.refuse(q, why.Code, why.Detail)
 	default:
