@@ -37,7 +37,7 @@ func (c *Claim) Cover(p Payment) {
 	if c.accounts == nil {
 		c.accounts = map[string]bool{}
 	}
-	if p.mayHaveTwin() && p.Market == "" {
+	if p.Market == "" && p.mayHaveTwin() {
 		c.accounts[digestOf(p.Account)] = true
 	}
 }
