@@ -93,9 +93,13 @@ func (d *desk) play(steps ...string) {
 			d.commit(seal(d.BeginDraft(2), req))
 		}
 		rec, _, _, _ := d.Find(req.Key)
+		entered := statusWords[want]
+		if verb == "exclude" { // Its entry says so even behind a freeze.
+			entered = schema.Excluded
+		}
 		if rejected := rec.Outcome == schema.Rejected; rejected != (want == "rejected") {
 			d.t.Fatalf("%q got %+v", step, rec)
-		} else if v := d.view(); !rejected && want != "" && (v.Status != statusWords[want] || rec.Status != v.Status && verb != "exclude") {
+		} else if v := d.view(); !rejected && want != "" && (v.Status != statusWords[want] || rec.Status != entered) {
 			d.t.Fatalf("%q got %+v, and left status %d with %+v", step, rec, v.Status, v.Stops.List())
 		}
 		if req.Conflicts(&rec) {

@@ -202,7 +202,7 @@ func (ref *referee) checkShortfall(p *posting, before standing, sum int64) {
 			atBest -= debit.gain()
 		}
 	}
-	if !p.Resent && atBest >= sum {
+	if (p.Outcome == schema.Rejected || !p.Resent) && atBest >= sum {
 		ref.fail(rejectionsAreTrue, "%v comes when the account has %d, and %d with what may be refunded", p, before.balance, atBest)
 	}
 }
