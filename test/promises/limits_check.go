@@ -91,7 +91,7 @@ func (c *booksChecker) replayLimits(before counts, e *pb.Entry, s standing) (aft
 					l.refunded -= e.Amount
 				}
 			}
-		case c.releasesADebitBefore(e, l.since):
+		case c.releasesADebitBefore(e, l.since), c.undoesAReleaseOfADebitBefore(e, l.since):
 		case name.kind == lossLimit && e.Market != "":
 			l.used -= gain(e)
 		}
@@ -130,6 +130,20 @@ func (c *booksChecker) releasesADebitBefore(e *pb.Entry, position uint64) (befor
 		}
 	}
 	return before && e.RecordKind == kindRelease && gain(e) > 0
+}
+
+// undoesAReleaseOfADebitBefore is for a credit that a loss took back. Only one that was made under a loss limit knows its debit.
+func (c *booksChecker) undoesAReleaseOfADebitBefore(e *pb.Entry, position uint64) bool {
+	if e.Kind != reversal || e.RecordKind != kindRelease {
+		return false
+	}
+	credit := c.debitOf(e)
+	for name := range c.counts[credit] {
+		if name.kind == lossLimit {
+			return c.releasesADebitBefore(credit, position)
+		}
+	}
+	return false
 }
 
 func (c *booksChecker) changeLimit(limits counts, e *pb.Entry) {

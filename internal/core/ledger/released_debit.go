@@ -12,9 +12,9 @@ import (
 // So the owner looks the debit up, and states its position in the credit, as it does in a refund. Only accounts with a loss limit pay for that.
 
 // givesBackADebit reports whether an entry counts only where the debit at position refunds does. A release's credit that states
-// none counts everywhere: it is from before protocol 15, or its debit was lost and will be rebuilt after it.
+// none counts everywhere: it is from before protocol 15, or its debit was lost and will be rebuilt after it. Its undoing states the same.
 func (s *stored) givesBackADebit() bool {
-	return s.Tagged == schema.KindRefund || s.Tagged == schema.KindReleaseCredit && s.refunds != 0
+	return s.Tagged == schema.KindRefund || s.refunds != 0
 }
 
 // debitToState returns the key of the debit that a request's entry must state, if it must.

@@ -102,6 +102,9 @@ func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Mic
 	rec := stored{Record: a.next(undoing, newest.Amount, now)}
 	if stands {
 		rec.refunds = a.limits.refunding(newest)
+		if stated, known := d.ledger.lastStated.of((*tally)(&newest.Key)); known { // A credit that gave no room takes none away.
+			rec.refunds = stated
+		}
 	} else {
 		rec.Record = a.next(req.Key, req.Amount, now)
 		rec.TakeTerms(req)

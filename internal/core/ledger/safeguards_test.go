@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -127,6 +128,60 @@ func TestAReleaseGivesRoomOnlyToTheCountThatHadItsDebit(t *testing.T) {
 	r.wantLeft(t, 200, next)
 	if format := r.log[len(r.log)-1][0]; format > 8 {
 		t.Errorf("a replica of protocol 14 cannot read format %d", format)
+	}
+}
+
+// undo takes back the credit of a release, as if a loss had left its market with a rejection.
+func (r *replica) undo(t *testing.T, id string, now schema.Micros) {
+	t.Helper()
+	d, req := r.BeginDraft(2), (&schema.Record{Key: anas(id).As(schema.KindRelease), Outcome: schema.Rejected}).Offer(northAt(3))
+	s := r.Search(&req)
+	s.Run()
+	newest, _, _, err := r.Conclude(s)
+	if err == nil {
+		d.Agree(&req, &newest, now, func() bool { return true })
+		err = r.apply(d.Seal(nil))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func withTwoReleases(t *testing.T) *replica {
+	r := newReplica()
+	r.want(t, 0, cashier(schema.Deposit, "d", 10_000), 1)
+	r.stake(t, "older", 5000, 1)
+	r.want(t, 0, setLimit("l", schema.LossLimit, schema.Daily, 100), 1)
+	r.stake(t, "counted", 40, 1)
+	r.credit(t, ledger.Safeguards{}, "r1", "older", 50, 1)
+	r.credit(t, ledger.Safeguards{}, "r2", "counted", 30, 1)
+	return r
+}
+
+func TestUndoingAReleaseTakesOnlyTheRoomThatItGave(t *testing.T) {
+	r := withTwoReleases(t)
+	r.wantLeft(t, 90, 1)
+	r.undo(t, "r1", 1)
+	r.wantLeft(t, 90, 1)
+	r.undo(t, "r2", 1)
+	r.wantLeft(t, 60, 1)
+	if got := r.Funds.Account(ana).Balance; got != 10_000-5040 {
+		t.Errorf("the balance is %d", got)
+	}
+}
+
+// Logs are kept for ever. If this test fails, add a format instead of changing it.
+func TestBatchFormat9IsFixed(t *testing.T) {
+	r := withTwoReleases(t)
+	r.undo(t, "r1", 1)
+	for i, want := range []string{
+		"09012d09736f7574682e616e614b0b6e6f7274682e66696e616c027231010500a44e80200102056f6c64657204322002",
+		"09012f09736f7574682e616e614b0b6e6f7274682e66696e616c027232010600e04e8020010207636f756e746564041e2004",
+		"09012609736f7574682e616e614d0b6e6f7274682e66696e616c027231010700fc4d80200103323002",
+	} {
+		if got := hex.EncodeToString(r.log[len(r.log)-3+i]); got != want {
+			t.Errorf("got  %s\nwant %s", got, want)
+		}
 	}
 }
 

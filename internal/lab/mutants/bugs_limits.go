@@ -21,8 +21,8 @@ var limitsBugs = []bug{
 	},
 	{
 		"Limits: give back a release that no count has", "core/ledger/released_debit.go",
-		" || s.Tagged == schema.KindReleaseCredit && s.refunds != 0",
-		"",
+		"s.Tagged == schema.KindRefund || s.refunds != 0",
+		"s.Tagged == schema.KindRefund",
 	},
 	{
 		"Limits: let winnings pass a limit of zero", "core/schema/limits.go",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,7 @@ type allowance struct {
 	schema.Limit
 	counted []*posting          // The entries of the period that follow the limit's first change.
 	debited map[schema.Key]bool // The keys of all the debits among those, refunded or not.
+	from    uint64              // The position of the first entry that may count.
 	risen   bool                // Its amount is that of a rise.
 	before  int64               // The amount before that.
 }
@@ -39,11 +41,17 @@ func periodHolding(period schema.LimitPeriod, at schema.Micros) string {
 // allowancesAt returns the limits that are in force at a time, which is no earlier than any of the entries.
 func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
 	byName, debited := map[int]*allowance{}, map[schema.Key]bool{}
+	lastDebit, stated, hasLossLimit := map[schema.Key]uint64{}, map[schema.Key]uint64{}, false
 	for _, line := range lines {
-		debited[line.Key] = line.Kind() == schema.KindDebit
+		if debited[line.Key] = line.Kind() == schema.KindDebit; debited[line.Key] {
+			lastDebit[line.Key] = line.Position
+		} else if line.Kind() == schema.KindReleaseCredit && hasLossLimit {
+			stated[line.As(schema.KindReleaseUndone)] = lastDebit[debitReleasedBy(line.posting)]
+		}
 		name := 10*int(line.LimitKind) + int(line.LimitPeriod)
 		if line.Op == schema.SetAccountLimit && byName[name] == nil && !line.Lifts {
 			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}, debited: map[schema.Key]bool{}}
+			hasLossLimit = hasLossLimit || line.LimitKind == schema.LossLimit
 		}
 		if a := byName[name]; a != nil {
 			a.change(&line.Record)
@@ -52,7 +60,9 @@ func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
 			if periodHolding(a.Period, line.DecidedAt) != periodHolding(a.Period, at) {
 				continue
 			}
-			if a.debited[line.Key] = debited[line.Key]; line.gain() != 0 {
+			a.from = cmp.Or(a.from, line.Position)
+			undoesAnOlderBets := stated[line.Key] != 0 && stated[line.Key] < a.from
+			if a.debited[line.Key] = debited[line.Key]; line.gain() != 0 && !undoesAnOlderBets {
 				a.count(line.posting, debited)
 			}
 		}
@@ -85,9 +95,13 @@ func (a *allowance) change(rec *schema.Record) {
 	}
 }
 
+func debitReleasedBy(p *posting) schema.Key {
+	return schema.Key{Market: p.Market, Account: p.Account, RequestID: p.BetRequestID, Tagged: schema.KindDebit}
+}
+
 // count takes the keys of all the statement's debits so far.
 func (a *allowance) count(p *posting, debited map[schema.Key]bool) {
-	released := schema.Key{Market: p.Market, Account: p.Account, RequestID: p.BetRequestID, Tagged: schema.KindDebit}
+	released := debitReleasedBy(p)
 	switch kind := p.Kind(); {
 	case a.Kind == schema.DepositLimit:
 		if p.Op == schema.Deposit {
