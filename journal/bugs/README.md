@@ -7,11 +7,13 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A loss can take a batch's keys](a-loss-can-take-a-batchs-keys.md)
 - [A long file takes only 64 accounts' turns](a-long-file-takes-few-accounts-turns.md)
 - [Winnings that come back after a loss make room in a later period](a-resent-payout-counts-in-a-later-period.md)
+- [A folder that an older `backup` began lacks the safeguards](an-older-backup-command-drops-the-safeguards.md)
 - [A backlog of funded bets is not worked off](a-funded-backlog-is-not-worked-off.md)
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
 - [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)
+- [A release under a loss limit needs a store](a-release-under-a-loss-limit-needs-a-store.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)

@@ -14,6 +14,8 @@ A refund states its debit's position, and counts only where that debit does. A r
 
 Zero allows nothing, whatever the count. From protocol 15, the owner looks up the debit of a release, if the account has a loss limit, and the credit states it as a refund does. A credit that states none counts as before, so old logs replay unchanged.
 
+At first, a salvage that undid such a credit added it to the count, although it had given no room. An independent test suspected that from the code. The undoing now states the same debit as its credit.
+
 Two cheaper ways were weighed, and not built:
 
 - To give back at most what the count has in stakes needs no lookup. But a customer could then release an old bet piece by piece, after each new one.
@@ -21,8 +23,8 @@ Two cheaper ways were weighed, and not built:
 
 ## Test
 
-`TestALossLimitOfZeroAllowsNothing` and `TestAReleaseGivesRoomOnlyToTheCountThatHadItsDebit`. The ledger's model, the referee, the audit and `test/promises` each find the debit for themselves.
+`TestALossLimitOfZeroAllowsNothing`, `TestUndoingAReleaseTakesOnlyTheRoomThatItGave` and `TestAReleaseGivesRoomOnlyToTheCountThatHadItsDebit`. The ledger's model, the referee, the audit and `test/promises` each find the debit for themselves.
 
 ## Cost
 
-One search of the statement for each release to an account with a loss limit, and batch format 9. If the debit has gone to the archive, that credit waits for a store, as its release has just done. A count keeps any room that it gained before the upgrade, until its period ends.
+One search of the statement for each release to an account with a loss limit, and batch format 9. If the debit has gone to the archive, that credit [waits for a store](a-release-under-a-loss-limit-needs-a-store.md), even where its market needs none. A count keeps any room that it gained before the upgrade, until its period ends.

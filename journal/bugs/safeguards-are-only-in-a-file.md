@@ -33,4 +33,4 @@ Both settings are in the registry, from protocol 15, and a file only asks for th
 
 ## Cost
 
-To go back to a default, name it. A change takes effect about a second after the last node has restarted, and not while a member is dead. A backup from before protocol 15 has no values. Nor has one that an older `backup` command last wrote, unless they were changed since the founding: it drops the field from the manifest. `restore` then says so, and names the new files' values, by which it goes. To keep them even then, each founding would have to record them in the log too.
+To go back to a default, name it. A change takes effect about a second after the last node has restarted, and not while a member is dead. A backup from before protocol 15 has no values, and [one that an older command began](an-older-backup-command-drops-the-safeguards.md) may have none. `restore` then says so, and goes by the new files.

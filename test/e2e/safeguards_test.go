@@ -1,12 +1,19 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -42,15 +49,39 @@ func TestSafeguardsBelongToTheLedgerAndNotToAFile(t *testing.T) {
 	c.operate("backup " + backups[twoDays])
 
 	for want, folder := range backups {
-		restored := initCluster(t, 2)
-		succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, "Restored")
-		restored.options.PlainAccounts = ""
-		restored.launch()
-		t.Cleanup(restored.finish)
-		await(t, "the hold on funds to be ended", func() error {
-			_, err := harness.Homeward(t, "books", "resend", "--nothing", "--dir", restored.options.Dir)
-			return err
-		})
-		must(t, restored.hasSafeguards(want))
+		must(t, restoredWithNoSettings(t, folder, "Restored").hasSafeguards(want))
+	}
+}
+
+func restoredWithNoSettings(t *testing.T, folder, says string) *cluster {
+	restored := initCluster(t, 2)
+	succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, says)
+	restored.options.PlainAccounts = ""
+	restored.launch()
+	t.Cleanup(restored.finish)
+	await(t, "the hold on funds to be ended", func() error {
+		_, err := harness.Homeward(t, "books", "resend", "--nothing", "--dir", restored.options.Dir)
+		return err
+	})
+	return restored
+}
+
+// The manifest is left as 88e2db18 writes it, when that has begun the folder.
+func TestAFolderThatAnOlderCommandBeganKeepsTheSafeguards(t *testing.T) {
+	known := knownissue.Open(t, "an-older-backup-command-drops-the-safeguards")
+	c, folder := start(t, rig.Options{CoolingOff: "168h"}), t.TempDir()
+	c.operate("market create north.safe")
+	c.operate("account limit north.ana deposit day 100")
+	c.operate("backup " + folder)
+	manifest := filepath.Join(folder, "manifest.json")
+	text, err := os.ReadFile(manifest)
+	must(t, err)
+	text = regexp.MustCompile(`,\s+("Safeguards": \{[^}]*\}|"checksum": "\w+")`).ReplaceAll(text, nil)
+	text = fmt.Appendf(nil, "%s,\n  \"checksum\": \"%x\"\n}\n", bytes.TrimSuffix(text, []byte("\n}\n")), sha256.Sum256(text))
+	must(t, os.WriteFile(manifest, text, 0o600))
+
+	restored := restoredWithNoSettings(t, folder, "lacks the ledger's safeguards")
+	if err := restored.hasSafeguards(168 * time.Hour); err != nil {
+		known.Miss(strings.Contains(err.Error(), "waits for 24h"), "%v", err)
 	}
 }

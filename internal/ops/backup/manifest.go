@@ -24,8 +24,10 @@ const (
 	chainedFormat = 4
 	// packedFormat is the first whose new parts are packed.
 	packedFormat = 5
-	// formatVersion is only for a folder that has Trims.
-	formatVersion = 6
+	// trimmedFormat is only for a folder that has Trims.
+	trimmedFormat = 6
+	// formatVersion is only for one whose Lineage has Safeguards, which an older program would drop as it added to the folder.
+	formatVersion = 7
 
 	manifestName = "manifest.json"
 	scratchName  = "manifest.tmp"

@@ -40,6 +40,26 @@ func TestABetOnAnOldCappedMarketNeedsNoStore(t *testing.T) {
 	o.missForWantOfAStore(known, betOn("m", 1))
 }
 
+func TestAReleaseUnderALossLimitNeedsNoStore(t *testing.T) {
+	known := knownissue.Open(t, "a-release-under-a-loss-limit-needs-a-store")
+	o, money, limit, bet := newThinOwner(t, nil), deposit(0), deposit(1), betOn("m", 0)
+	money.Amount, bet.Market, bet.Account = 100, "south.m", money.Account
+	limit.Op, limit.Amount, limit.LimitTerms = schema.SetAccountLimit, 50, schema.LimitTerms{LimitKind: schema.LossLimit, LimitPeriod: schema.Monthly}
+	o.send(money, limit)
+	debit := bet.DebitRequest(credit(1).Heard.Stamp)
+	o.draft.Decide(&debit, o.now)
+	o.commit()
+	o.draft.Close(&debit.Key, schema.Verdict{Outcome: schema.Accepted, Stamp: credit(2).Heard.Stamp}, o.now)
+	o.commit()
+	o.age()
+	o.down = allEntries
+	release := credit(3)
+	release.Tagged, release.BetRequestID, release.ReleaseCause = schema.KindReleaseCredit, bet.RequestID, schema.Cancelled
+	o.missForWantOfAStore(known, release)
+	o.down = ledger.Span{}
+	o.send(release)
+}
+
 func (o *thinOwner) missForWantOfAStore(known *knownissue.Issue, req schema.Request) {
 	if _, isNew, err := o.try(req); !isNew || err != nil {
 		known.Miss(errors.Is(err, errDown), "%+v was not decided: %v", req.Key, err)
