@@ -67,6 +67,9 @@ func (e *endpoint) isAt(url string) bool { return e.url == spell(url) }
 
 func (e *endpoint) healthy() bool { return e.failure.Load() == nil }
 
+// answers also goes by the last status, since a client with no call in flight probes no node, and takes a dead one for healthy.
+func (e *endpoint) answers() bool { return e.healthy() && !e.mute.Load() }
+
 func (e *endpoint) ready() bool { return e.healthy() && !e.unready.Load() }
 
 // settled reports whether the node is ready and hears an owner, and was so the time before too.

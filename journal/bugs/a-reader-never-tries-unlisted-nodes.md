@@ -9,10 +9,12 @@ An independent test of exports listed one node of each region, and killed both. 
 The others are added once no listed node is healthy. But a node was probed only while calls were in flight, and a reader is no call.
 
 ## Fix
-A node that fails to give its routes is probed.
+The others are also added once every listed node has failed to give its routes.
+
+The first fix probed such a node, and an independent test of a thin link showed the harm. The routes and the probe waited behind the reader's own pages, so every node counted as failed and was dialled up to ten times a second. Those handshakes then filled the link. A client with no call in flight again probes nothing.
 
 ## Test
-The scenario `ReaderOutlivesItsList` of `TestSDKs`.
+The scenario `ReaderOutlivesItsList` of `TestSDKs`, and `TestAClientWithNoCallDoesNotRedialANodeThatIsLate`.
 
 ## Cost
-An idle client now dials a dead node again, as a busy one does.
+If all of a region's listed nodes take over a second to give their routes, its others are added although none has died.

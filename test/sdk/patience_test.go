@@ -33,3 +33,22 @@ func TestAReadLeavesAStalledConnectionBeforeItsAttemptTimesOut(t *testing.T) {
 		}
 	})
 }
+
+// On a link that a reader's pages have filled, every answer is late, and each new handshake would make them later.
+func TestAClientWithNoCallDoesNotRedialANodeThatIsLate(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, options client.Options) {
+		f.connect(options)
+		time.Sleep(time.Second)
+		connections := func() (all int) {
+			f.each("", func(n *fakeNode) { all += n.connections() })
+			return all
+		}
+		before := connections()
+		f.each("", func(n *fakeNode) { n.pause() })
+		time.Sleep(4 * time.Second)
+		f.each("", func(n *fakeNode) { n.resume() })
+		if opened := connections() - before; opened != 0 {
+			t.Errorf("it opened %d more connections", opened)
+		}
+	})
+}
