@@ -36,7 +36,7 @@ import { Pacer } from "./pacer.js";
 import { hasNewFields, tooOld, usesNewFields } from "./protocol.js";
 import { Router } from "./router.js";
 import { onAbort } from "./signals.js";
-import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
+import { asRead, fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
 
 /** How many suspensions and other stops may be in flight beyond `maxInFlight`. */
 const stopsBeyondBusy = 10_000;
@@ -213,7 +213,7 @@ export class Homeward {
   /** Calls any method that changes nothing, such as `MarketService.method.readMarket`. It is never in doubt. */
   read<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, request: MessageInitShape<I>, options?: CallOptions) {
     if (!onlyReads(method)) return this.write(method, request, options);
-    return this.call(method, request, undefined, options);
+    return this.call(method, asRead(method.input, request), undefined, options);
   }
 
   /**

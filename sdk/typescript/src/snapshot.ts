@@ -3,6 +3,7 @@ import {
   type DescField,
   type DescMessage,
   fromBinary,
+  isMessage,
   type MessageInitShape,
   type MessageShape,
   ScalarType,
@@ -11,6 +12,8 @@ import {
 import { scalarZeroValue } from "@bufbuild/protobuf/reflect";
 import { TimestampSchema } from "@bufbuild/protobuf/wkt";
 import { HomewardError } from "./errors.js";
+import { EntrySchema } from "./gen/homeward/v1/entry_pb.js";
+import { RecordSchema } from "./gen/homeward/v1/record_pb.js";
 
 /**
  * Copies a request, so that every attempt has the same terms whatever the caller does with its own.
@@ -29,6 +32,17 @@ export function fieldsOf<Init extends object>(schema: DescMessage, init: Init): 
   const copy = Object.assign({}, init);
   for (const { localName } of schema.fields) {
     if (localName in init && !Object.hasOwn(copy, localName)) Reflect.set(copy, localName, Reflect.get(init, localName));
+  }
+  return copy;
+}
+
+/** Any read may be given a key, a record or an entry. This drops those of its fields that the read lacks, and keeps a misspelt one. */
+export function asRead<Init extends object>(schema: DescMessage, init: Init): Init {
+  if (Reflect.get(init, "requestId") === undefined) return init;
+  const message = [RecordSchema, EntrySchema].find((given) => isMessage(init, given));
+  const copy = fieldsOf(schema, init);
+  for (const name of message ? Object.keys(message.field) : ["market", "account", "requestId", "kind"]) {
+    if (!Object.hasOwn(schema.field, name)) Reflect.deleteProperty(copy, name);
   }
   return copy;
 }

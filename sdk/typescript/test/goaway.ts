@@ -6,9 +6,13 @@ import { constants, createServer, type ServerHttp2Session, type ServerHttp2Strea
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
 import { Homeward, InDoubtError, Side } from "@kestrel-odds/homeward";
+import { AccountService } from "@kestrel-odds/homeward/v1/account";
 import { BetService } from "@kestrel-odds/homeward/v1/bet";
+import { EntrySchema } from "@kestrel-odds/homeward/v1/entry";
 import { MarketService } from "@kestrel-odds/homeward/v1/market";
+import { RecordSchema } from "@kestrel-odds/homeward/v1/record";
 
 const key = { market: "north.final", account: "ana", requestId: "b1" };
 
@@ -115,6 +119,25 @@ test("a read is checked as a write is", async (t) => {
   const misspelt = { ...key, type: 3 };
   await assert.rejects(homeward.getBet(misspelt, soon), refused(/no field type/));
   await assert.rejects(statement({ since: { seconds: 5n }, after: 3n }), { failure: "unanswered" });
+});
+
+test("any read takes a key, a record or an entry that the SDK gave", async (t) => {
+  const { homeward } = await startNode(t, () => {});
+  const soon = { patienceMs: 50 };
+  const doubts = [homeward.deposit({ account: "north.ana", requestId: "d1", amount: 1n }, soon), homeward.resolveBet(key, soon)];
+  const keys = await Promise.all(doubts.map((doubt) => doubt.catch((error) => error.key)));
+  const reads = [
+    (given: object) => homeward.read(AccountService.method.getEntry, given, soon),
+    (given: object) => homeward.read(BetService.method.getBet, given, soon),
+    (given: object) => homeward.read(MarketService.method.readMarket, given, soon),
+    (given: object) => homeward.readAccount(given, soon),
+  ];
+  for (const given of [...keys, create(RecordSchema, key), create(EntrySchema, key)]) {
+    for (const read of reads) {
+      await assert.rejects(read(given), { failure: "unanswered" });
+      await assert.rejects(read({ ...given, newest_first: true }), { failure: "invalid", message: /no field newest_first/ });
+    }
+  }
 });
 
 test("a feed whose cursor is misspelt does not start again from its beginning", async (t) => {
