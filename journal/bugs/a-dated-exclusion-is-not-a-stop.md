@@ -18,7 +18,7 @@ The statuses that the SDKs already poll would have saved the question, but relea
 One node's yes stays enough. A protocol is in force only once every member speaks it, and the others then refuse a node that goes back, so that one can decide no write.
 
 ## Test
-The scenarios `StopsGoFirst` and `MidUpgrade` of `TestSDKs`.
+The scenarios `StopsGoFirst` and `MidUpgrade` of `TestSDKs`. The latter has two clients that were refused: one may repeat its call while only one region has heard, and the other's first call must succeed once both have.
 
 ## Cost
 During an upgrade from protocol 13, a refusal takes one more round trip.
