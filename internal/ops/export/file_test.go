@@ -173,6 +173,22 @@ func TestAnEditFarFromTheEndStopsAnExportThatIsRunning(t *testing.T) {
 	}
 }
 
+func TestAnEditAfterAWriteIsAnnouncedStopsIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	f := fileWith(t, path, 0)
+	defer f.Close()
+	must(t, f.Write(t.Context(), &client.FeedPage{Records: slices.Repeat(records, 100), Cursor: "1"}))
+	texts := [][]byte{[]byte("a line\n"), nil, nil}
+	must(t, f.announce(texts))
+
+	later := time.Now().Add(time.Minute)
+	text, err := os.ReadFile(path)
+	must(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(text), "ana", "eve", 1)), 0o600), os.Chtimes(path, later, later)))
+	if err := f.add(texts, "2"); !strings.Contains(fmt.Sprint(err), "changed or replaced") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // A file that began after that cursor would repeat what the kill had left beyond it.
 func TestNoCursorIsOfferedWhileAWriteIsUnfinished(t *testing.T) {
 	for part := range 3 {

@@ -133,6 +133,10 @@ func (o output) check(at extent) (extent, error) {
 		return at, err
 	}
 	defer out.Close()
+	return o.verifyIfTouched(out, at)
+}
+
+func (o output) verifyIfTouched(out *os.File, at extent) (extent, error) {
 	info, err := out.Stat()
 	if err != nil {
 		return at, err
@@ -151,6 +155,11 @@ func (o output) add(at extent, text []byte) (extent, error) {
 		return at, err
 	}
 	defer out.Close() // Sync has reported whatever this could.
+
+	// The write would hide the time of an edit.
+	if _, err := o.verifyIfTouched(out, at); err != nil {
+		return at, err
+	}
 	_, err = out.Write(text)
 	if err := errors.Join(err, out.Sync()); err != nil {
 		return at, err
