@@ -9,7 +9,7 @@ An independent test of salvages lost a `market resettle` from the market's shard
 A rebuilt payout may overdraw its escrow, because its stakes may be lost. Nothing asked whether they could have been.
 
 ## Fix
-A market whose close survived has all its bets. The owner marks each record that overdraws such a market, and every replica keeps the market's name until its escrow is out of debt.
+A market whose close survived has all its bets. The owner marks each record that overdraws such a market, and every replica keeps the market's name until its escrow owes no more than it did before.
 `ResumeFunds` asks every shard for such a name before it ends the hold on any. The mark is in the record because a replica may know nothing of a market that has left memory.
 
 ## Test

@@ -42,8 +42,10 @@ func (f *Funds) isAfterLoss() bool { return f.reconciling || f.onHold }
 type loss struct {
 	leaps     uint64 // Of the halts, with the Opening's. A market that has changed since is raised by at least as much.
 	takenBack TakenBack
-	overpaid  map[escrowName]bool // Those that lack a reversal.
-	unsaved   bool                // See KeepLossOutOfCheckpoints.
+	overpaid  map[escrowName]int64 // Those that lack a reversal, each with the debt that an earlier loss had left it.
+	lulls     []uint64             // halts.raised at each end of the losses' halts, and at the Opening after it, in turn.
+	partial   bool                 // It began before a checkpoint that did not have it.
+	unsaved   bool                 // See KeepLossOutOfCheckpoints.
 }
 
 type escrowName struct {
@@ -62,23 +64,39 @@ func (f *Funds) beginLoss() {
 	}
 }
 
+// dateLoss is called once the halts are loaded. A loss that its checkpoint lacked is taken to be the newest.
+func (f *Funds) dateLoss() {
+	if f.loss.partial && f.loss.leaps == 0 {
+		f.loss.leaps = f.halts.leaps
+	}
+}
+
+// noteHalt is called after each halt or resume.
+func (f *Funds) noteHalt() {
+	halted := slices.ContainsFunc(f.halts.inForce, func(h schema.HaltInForce) bool { return h.AskedBy == OpenedBy })
+	if inLull := len(f.loss.lulls)%2 == 1; f.isAfterLoss() && halted == inLull {
+		f.loss.lulls = append(f.loss.lulls, f.halts.raised)
+	}
+}
+
 // KeepLossOutOfCheckpoints is for as long as a node of protocol 14 may be given one, since that could not read it.
 func (f *Funds) KeepLossOutOfCheckpoints(out bool) { f.loss.unsaved = out }
 
 // noteDraw takes in an accepted release, payout or reversal.
 func (l *loss) noteDraw(rec *stored) {
-	if name := (escrowName{rec.Market, schema.Funded(rec.Account)}); rec.lacksReversal {
-		l.setOverpaid(name)
-	} else if rec.escrow >= 0 {
+	name := escrowName{rec.Market, schema.Funded(rec.Account)}
+	if debt, known := l.overpaid[name]; !known && rec.lacksReversal {
+		l.setOverpaid(name, max(0, -(rec.escrow+rec.Drawn())))
+	} else if rec.escrow >= -debt {
 		delete(l.overpaid, name)
 	}
 }
 
-func (l *loss) setOverpaid(name escrowName) {
+func (l *loss) setOverpaid(name escrowName, debt int64) {
 	if l.overpaid == nil {
-		l.overpaid = map[escrowName]bool{}
+		l.overpaid = map[escrowName]int64{}
 	}
-	l.overpaid[escrowName{strings.Clone(name.market), name.funded}] = true
+	l.overpaid[escrowName{strings.Clone(name.market), name.funded}] = debt
 }
 
 // LacksReversal returns the first market for which the hold must go on, if there is one.
@@ -92,13 +110,17 @@ func (f *Funds) LacksReversal() (market string) {
 }
 
 func (l *loss) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(b, l.leaps), len(l.takenBack))
+	b = wire.Uint(wire.Bool(wire.Uint(b, l.leaps), l.partial), len(l.lulls))
+	for _, raised := range l.lulls {
+		b = wire.Uint(b, raised)
+	}
+	b = wire.Uint(b, len(l.takenBack))
 	for _, account := range slices.Sorted(maps.Keys(l.takenBack)) {
 		b = wire.Uint(wire.Uint(wire.Bytes(b, account), l.takenBack[account].charged), l.takenBack[account].undone)
 	}
 	var names []string
-	for name := range l.overpaid {
-		names = append(names, string(wire.Bool(wire.Bytes(nil, name.market), name.funded)))
+	for name, debt := range l.overpaid {
+		names = append(names, string(wire.Uint(wire.Bool(wire.Bytes(nil, name.market), name.funded), debt)))
 	}
 	slices.Sort(names)
 	return append(wire.Uint(b, len(names)), strings.Join(names, "")...)
@@ -106,12 +128,15 @@ func (l *loss) append(b []byte) []byte {
 
 func (l *loss) read(r *wire.Reader) {
 	l.forget()
-	l.leaps = r.Uint()
+	l.leaps, l.partial = r.Uint(), r.Bool()
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		l.lulls = append(l.lulls, r.Uint())
+	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		l.takenBack.set(r.String(), takings{int64(r.UintUpTo(mostUsed)), int64(r.UintUpTo(mostUsed))})
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		l.setOverpaid(escrowName{r.String(), r.Bool()})
+		l.setOverpaid(escrowName{r.String(), r.Bool()}, int64(r.Uint()))
 	}
 }
 
@@ -140,7 +165,11 @@ func (h Hold) excuseEntry(a *account, req *schema.Request, rec *schema.Record) {
 
 // couldPay reports whether a lost withdrawal would fit, had it come before all that has been taken back. Any charge that did
 // follow it was lost with it, and so is among those. What is held counts, since no bet is accepted during the hold.
+// If the sum is not known, any sign that something was taken back must do.
 func (h Hold) couldPay(a *account, req *schema.Request) bool {
+	if h.draft.ledger.Funds.loss.partial && (a.charged || a.balance < 0) {
+		return req.Amount <= schema.MaxDeposit && a.balance > -mostUsed
+	}
 	takenBack, has := h.draft.ledger.Funds.loss.takenBack[req.Account], a.balance+a.held
 	fits := func() bool { return has >= req.Amount-takenBack.charged-takenBack.undone }
 	for n := h.draft.inFlight.Oldest(); !fits() && h.draft.inFlight.Len() > 0 && n <= h.draft.inFlight.Newest(); n++ {
@@ -153,19 +182,25 @@ func (h Hold) couldPay(a *account, req *schema.Request) bool {
 
 // judgeDraw applies it to a resent or a rebuilt request on a market, which has been judged as a new one.
 func (h Hold) judgeDraw(m *market, req *schema.Request, g grounds, rec *stored) {
-	if rec.Outcome == schema.Rejected && h.excuses(req) && (req.ToBeReversed || h.mayLackBets(m)) {
+	if rec.Outcome == schema.Rejected && h.excuses(req) && (req.ToBeReversed || h.mayLackBets(m, req)) {
 		again := stored{Record: schema.Record{Resent: true}}
 		m.decide(req, h.draft.halts.over(req.Market), g, rec.DecidedAt, &again)
 		again.Resent = again.Outcome == schema.Accepted
 		*rec = again
 	}
 	overdraws := rec.Draws() && rec.Drawn() > 0 && rec.escrow < 0
-	rec.lacksReversal = overdraws && !h.mayLackBets(m) && !h.draft.safeguards.Before15
+	rec.lacksReversal = overdraws && !h.mayLackBets(m, req) && !h.draft.safeguards.Before15
 }
 
 // mayLackBets is false of a market whose close survived, since all its bets are earlier in the same log.
-func (h Hold) mayLackBets(m *market) bool {
-	return m.live() || m.raised >= h.draft.ledger.Funds.loss.leaps
+//
+// A lost close is sent again during the halt. Plain accounts trade once that is over, although the hold may never be
+// ended. So for them a close from between one loss's halt and the next loss has survived too.
+func (h Hold) mayLackBets(m *market, req *schema.Request) bool {
+	l := &h.draft.ledger.Funds.loss
+	passed, _ := slices.BinarySearch(l.lulls, m.raised+1)
+	closedInLull := passed%2 == 1 && passed < len(l.lulls) && !schema.Funded(req.Account)
+	return m.live() || m.raised >= l.leaps && !closedInLull
 }
 
 // WhyUnacceptable returns the reason with which Decide would reject a Resent request, or zero. The caller has just seen that its key is Absent.
@@ -182,7 +217,7 @@ func (h Hold) WhyUnacceptable(req *schema.Request, now schema.Micros) schema.Rea
 	m := h.draft.market(b)
 	g, _ := h.draft.grounds(b, req)
 	m.decide(req, h.draft.halts.over(req.Market), g, now, &rec)
-	if h.judgeDraw(m, req, g, &rec); rec.Reason == schema.UnknownBet && h.excuses(req) && h.mayLackBets(m) {
+	if h.judgeDraw(m, req, g, &rec); rec.Reason == schema.UnknownBet && h.excuses(req) && h.mayLackBets(m, req) {
 		return 0
 	}
 	return rec.Reason

@@ -34,8 +34,9 @@ func TestACheckpointKeepsWhatWasTakenBackUnlessAnOlderNodeMayReadIt(t *testing.T
 	saved, plain := newFunds(1, &halts{leaps: minLeap}), newFunds(1, &noHalts)
 	saved.beginGeneration(1)
 	saved.loss.takenBack.set("north.ana", takings{7, 3})
-	saved.loss.setOverpaid(escrowName{"north.m", true})
-	saved.loss.setOverpaid(escrowName{"north.a", false})
+	saved.loss.setOverpaid(escrowName{"north.m", true}, 500)
+	saved.loss.setOverpaid(escrowName{"north.a", false}, 0)
+	saved.loss.lulls, saved.loss.partial = []uint64{3, 9}, true
 	loaded := newFunds(1, &noHalts)
 	if err := loaded.load([][]byte{saved.checkpoint()}); err != nil || !reflect.DeepEqual(loaded.loss, saved.loss) {
 		t.Errorf("got %+v and %v", loaded.loss, err)
@@ -44,5 +45,24 @@ func TestACheckpointKeepsWhatWasTakenBackUnlessAnOlderNodeMayReadIt(t *testing.T
 	plain.openedAt, plain.reconciling, plain.loss.unsaved = 1, true, true
 	if got, want := saved.checkpoint(), plain.checkpoint(); !bytes.Equal(got, want) {
 		t.Errorf("got %x, want %x", got, want)
+	}
+}
+
+func TestAHoldFromACheckpointWithoutItsLossKnowsWhatItCannotTell(t *testing.T) {
+	h := &halts{leaps: minLeap, raised: minLeap + 1}
+	saved, loaded := newFunds(1, h), newFunds(1, h)
+	saved.onHold = true
+	saved.KeepLossOutOfCheckpoints(true)
+	if err := loaded.load([][]byte{saved.checkpoint()}); err != nil {
+		t.Fatal(err)
+	}
+	loaded.dateLoss()
+	hold, req := HoldOf(&Draft{ledger: &Ledger{}}), &schema.Request{Key: schema.Key{Account: "north.ana"}, Amount: 10}
+	hold.draft.ledger.Funds.loss = loaded.loss
+	if hold.mayLackBets(&market{status: schema.Closed}, req) || !hold.mayLackBets(&market{status: schema.Closed, raised: h.raised}, req) {
+		t.Error("it cannot tell a close that survived from one that was sent again")
+	}
+	if !hold.couldPay(&account{charged: true}, req) || hold.couldPay(&account{}, req) {
+		t.Error("only an account that has had a payout reversed may owe a withdrawal")
 	}
 }

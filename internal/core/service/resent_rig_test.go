@@ -300,3 +300,63 @@ func TestAResentReleaseOverdrawsAMarketThatHasLostStakes(t *testing.T) {
 	r.wantBalance(1000 - 50 + 80 + 10)
 	r.audit()
 }
+
+func closing(market string) schema.Request {
+	return schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: "end"}, Status: schema.Closed}
+}
+
+func (r *lossesRig) loseNothing() {
+	r.lose([2]int{})
+	r.comeToRest()
+}
+
+func TestAnEarlierLosssOverdraftKeepsNoLaterHold(t *testing.T) {
+	r, _ := newLosingRig(t)
+	r.loseNothing()
+	r.insist(closing("south.m"))
+	r.endHalts()
+	r.insist(resent(onSouth(payout(ana, "right", 100))))
+	r.reopen()
+	r.comeToRest()
+
+	r.loseNothing()
+	r.endHalts()
+	wrong, south := resent(onSouth(payout(ana, "wrong", 100))), r.owners[1]
+	wrong.ToBeReversed = true
+	r.insist(wrong)
+	south.want("the market that lacks a reversal", south.service.ledger.Funds.LacksReversal(), "south.m")
+	r.insist(resent(reversal("undo", wrong)))
+	south.want("the market that still lacks one", south.service.ledger.Funds.LacksReversal(), "")
+	r.wantBalance(1000 - 50 + 100)
+}
+
+// Nothing makes the operator of plain accounts end a hold.
+func TestAPlainMarketThatClosedBetweenTwoLossesIsNotOverdrawn(t *testing.T) {
+	r, _ := newLosingRig(t)
+	r.settle(creation("south.resent"), creation("south.late"))
+	r.loseNothing()
+	r.insist(closing("south.resent"))
+	r.endHalts()
+	r.insist(closing("south.m"))
+	r.loseNothing()
+	r.endHalts()
+	r.insist(closing("south.late"))
+	for market, refused := range map[string]bool{"south.resent": false, "south.m": true, "south.late": false} {
+		pay := resent(payout("plain", "p", 10))
+		pay.Market = market
+		r.owners[1].want("whether an overdraft is refused on "+market, r.insist(pay).unacceptable, refused)
+	}
+}
+
+func TestAResentDepositPassesAnExclusionOnlyUntilTheHoldEnds(t *testing.T) {
+	r, _ := newLosingRig(t)
+	exclusion := freeze(ana, "self")
+	exclusion.Status = schema.Excluded
+	r.settle(exclusion)
+	r.loseNothing()
+	r.insist(resent(cashier(schema.Deposit, ana, "lost", 5)))
+	r.reopen()
+	r.comeToRest()
+	r.owners[0].want("whether a later one is refused", r.insist(resent(cashier(schema.Deposit, ana, "late", 7))).unacceptable, true)
+	r.wantBalance(1000 - 50 + 5)
+}
