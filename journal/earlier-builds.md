@@ -9,6 +9,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 Between `ce36eadb` and `d1b38ca7`, [a frozen owner could let a bet past an account's limit](bugs/a-frozen-owner-counts-a-bet-in-yesterday.md). Only if a machine was frozen across midnight UTC: look at the limited accounts' last debits of that day.
 
+Only builds after `88e2db18` that were never released [misjudged a hold](bugs/a-hold-misjudges-an-earlier-loss.md), or [overdrew a plain escrow unseen](bugs/resend-leaves-an-overdraft-unnamed.md). After a loss on one, look for a market whose `escrow` is below its `fundedEscrow`.
+
 ## Could harm a ledger, up to `88e2db18`
 
 | What could happen | How to find out whether it did |

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
@@ -213,5 +214,19 @@ func TestAnEmptyNodeNamesTheOwnerThatNoMemberKnowsOf(t *testing.T) {
 	empty.Generation, empty.Peers = nil, append(empty.Peers, &pb.Peer{Node: "north-9", Heard: true, OtherGeneration: "00000000000000f0"})
 	if d := Of(statuses...).Diagnose(false); d.Level != Alarm || !slices.Equal(d.Remedy.Nodes, []string{"north-9"}) {
 		t.Errorf("the diagnosis is %+v", d)
+	}
+}
+
+// Neither restore is among the other's ancestors.
+func TestACommandLineFitsOnlyOneRestoreOfABackup(t *testing.T) {
+	known := knownissue.Open(t, "a-second-restore-takes-the-old-file")
+	restored := func(id string) Generation {
+		return Generation{Generation: &pb.Generation{Id: id, Kind: pb.GenerationKind_GENERATION_KIND_RESTORED, Earlier: []*pb.Generation{surveytest.Founded()}}}
+	}
+	first, second := restored("00000000000000a0"), restored("00000000000000b0")
+	for _, named := range []string{first.ID(), ""} {
+		if first.CheckLoss(named) == nil && second.CheckLoss(named) == nil {
+			known.Miss(named == "", "--loss %q ends the holds of both", named)
+		}
 	}
 }

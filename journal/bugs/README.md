@@ -4,6 +4,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
+- [A second restore of one backup takes the first one's file](a-second-restore-takes-the-old-file.md)
 - [A loss can take a batch's keys](a-loss-can-take-a-batchs-keys.md)
 - [A long file takes only 64 accounts' turns](a-long-file-takes-few-accounts-turns.md)
 - [Winnings that come back after a loss make room in a later period](a-resent-payout-counts-in-a-later-period.md)
@@ -149,6 +150,8 @@ These, and all below, are mended.
 - [An earlier loss's file ended a later loss's hold](an-old-file-ends-a-new-hold.md)
 - [`books resend` had a withdrawal or a payout that was paid rejected for good](resend-has-true-lines-rejected.md)
 - [The hold ended although a market had paid both sides of a resettling](a-hold-ends-without-a-reversal.md)
+- [A hold misjudged what an earlier loss or an earlier release had left](a-hold-misjudges-an-earlier-loss.md)
+- [`books resend` left two things unsaid, and refused a rise that it had aborted](resend-leaves-an-overdraft-unnamed.md)
 - [After a loss, a reversal's debt passed for lost money](a-reversals-debt-passes-for-lost-money.md)
 - [During the hold, a new deposit passed an exclusion or a limit that had been lost](a-deposit-passes-a-lost-exclusion.md)
 - [`books resend` claimed lines that it had not put back](resend-passes-over-terms.md)

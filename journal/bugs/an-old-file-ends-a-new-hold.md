@@ -15,4 +15,4 @@ Nothing said which loss a file was for. `ResumeFunds` ended the hold of whicheve
 `TestAnEarlierLosssFileEndsNoLaterHold`.
 
 ## Cost
-From the second loss on, the command needs `--loss`. A cluster that is restored twice from one backup has one loss each time, so there only a run that gives `--loss` is protected. `salvage`, `restore` and `status` all print it.
+From the second loss on, the command needs `--loss`. A cluster that is restored twice from one backup has one loss each time, so there [only a run that gives `--loss` is protected](a-second-restore-takes-the-old-file.md). `salvage`, `restore` and `status` all print it.

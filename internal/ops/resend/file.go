@@ -203,6 +203,8 @@ func keyOf(request client.Request) client.Key {
 		return client.Key{Market: r.Market, RequestID: r.RequestID, Kind: client.KindChange}
 	case client.Resolve:
 		return client.Key(r)
+	case client.Lookup:
+		return client.Key(r)
 	}
 	return request.(interface{ Key() client.Key }).Key()
 }

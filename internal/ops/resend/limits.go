@@ -3,6 +3,7 @@ package resend
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -33,6 +34,13 @@ func loosens(change client.LimitChange, limits []*client.Limit) bool {
 	})
 }
 
+// isMet reports whether the limit in force is no looser than a change. Nothing is then lost if an earlier run has aborted that.
+func isMet(change client.LimitChange, limits []*client.Limit) bool {
+	return change.Lift || slices.ContainsFunc(limits, func(l *client.Limit) bool {
+		return l.Kind == change.Kind && l.Period == change.Period && l.Amount <= change.Amount
+	})
+}
+
 // limitSetter returns the step that sends some limits' lines, one limit's after another, with the strictest last.
 func (s *sender) limitSetter(lines []client.Request) func(context.Context) error {
 	return func(ctx context.Context) error {
@@ -40,7 +48,7 @@ func (s *sender) limitSetter(lines []client.Request) func(context.Context) error
 		for _, request := range lines {
 			changes[keyOf(request)] = request.(client.LimitChange)
 		}
-		var rises []client.Request
+		var rises, met []client.Request
 		err := s.eachRead(ctx, lines, ofAccount, func(r client.Result, keys []client.Key) error {
 			for _, key := range keys {
 				isStricter := func(other client.Key) bool {
@@ -48,7 +56,11 @@ func (s *sender) limitSetter(lines []client.Request) func(context.Context) error
 				}
 				if loosens(changes[key], r.Account.GetLimits()) {
 					rises = append(rises, client.Resolve(key))
-				} else if slices.ContainsFunc(keys, isStricter) {
+					continue
+				} else if isMet(changes[key], r.Account.GetLimits()) {
+					met = append(met, client.Lookup(key))
+				}
+				if slices.ContainsFunc(keys, isStricter) {
 					s.leftOut[s.lines[key]] = fmt.Errorf("a stricter line of that limit overrides it: if this one came last, %s must ask again", key.Account)
 				}
 			}
@@ -57,10 +69,13 @@ func (s *sender) limitSetter(lines []client.Request) func(context.Context) error
 		if err != nil {
 			return err
 		}
-		err = s.client.SendAll(ctx, slices.Values(rises), func(resolve client.Request, r client.Result) error {
+		err = s.client.SendAll(ctx, slices.Values(append(rises, met...)), func(asked client.Request, r client.Result) error {
+			if errors.Is(r.Err, client.ErrNotFound) {
+				return nil
+			}
 			s.turn.Note(r.Err)
-			if key := keyOf(resolve); r.Err == nil && r.Entry.Outcome == client.Aborted {
-				s.leftOut[s.lines[key]] = fmt.Errorf("it would loosen a limit, so it is aborted, and %s must ask again", key.Account)
+			if key := keyOf(asked); r.Err == nil && r.Entry.Outcome == client.Aborted {
+				s.leftOut[s.lines[key]] = fmt.Errorf("it would loosen a limit, so it is aborted, and %s must ask again, if they have not", key.Account)
 				delete(changes, key)
 			}
 			return r.Err

@@ -78,6 +78,7 @@ func (s *sender) sendInOrder(ctx context.Context) error {
 		s.limitSetter(ofBets),             // Winnings that may be older than a limit on losses must make no room under it.
 		send(s.requests("withdrawal")...), // It may need all the money above.
 		send(s.requests("freeze")...),
+		s.namePlainOverdrafts,
 		s.awaitDebits,
 		func(ctx context.Context) error { return s.client.ResumeFunds(ctx, s.loss) },
 	)
@@ -161,9 +162,23 @@ func (s *sender) awaitDebits(ctx context.Context) error {
 		return errors.New("a transfer is in doubt, and may be the stake of an account that has been stopped since: see homeward books check")
 	}
 	for _, o := range report.Overdrafts {
-		s.overdrafts = append(s.overdrafts, fmt.Sprintf("%s has paid out %d more than it holds: a loss took some of its bets, or a reversal that no file has listed", o.Market, o.Amount))
+		s.nameOverdraft(o.Market, o.Amount)
 	}
 	return nil
+}
+
+// namePlainOverdrafts is needed because the books have only funded escrows.
+func (s *sender) namePlainOverdrafts(ctx context.Context) error {
+	return s.eachRead(ctx, s.requests("payout", "release", "void"), ofMarket, func(r client.Result, keys []client.Key) error {
+		if escrow := r.Reading.GetEscrow() - r.Reading.GetFundedEscrow(); escrow < 0 {
+			s.nameOverdraft(keys[0].Market, -escrow)
+		}
+		return nil
+	})
+}
+
+func (s *sender) nameOverdraft(market string, amount int64) {
+	s.overdrafts = append(s.overdrafts, fmt.Sprintf("%s has paid out %d more than it holds: a loss took some of its bets, or a reversal that no file has listed", market, amount))
 }
 
 // reverse leaves out the reversal of a payout that was left out.
@@ -214,9 +229,7 @@ func (s *sender) send(ctx context.Context, requests []client.Request) error {
 			s.fault(key, fmt.Errorf("the ledger has accepted that bet, at position %d", record.Position))
 		case key.Kind == client.KindBet:
 		case key.Kind == client.KindChange && record.Reason == pb.Reason_REASON_MARKET_CLOSED:
-			if s.voids[key.Market] != s.lines[key] { // That asks only that the market be closed.
-				s.leftOut[s.lines[key]] = fmt.Errorf("it is not put back, since %s has been closed by another request", key.Market)
-			}
+			s.leaveOutOfClosed(key)
 		case record.Reason == pb.Reason_REASON_UNKNOWN_BET:
 			s.leftOut[s.lines[key]] = fmt.Errorf("the release is not put back, since %s has no bet %s of %s, and so none of its stake", key.Market, record.BetRequestId, key.Account)
 		case record.Outcome == client.Rejected && record.Rebuilt:
@@ -226,6 +239,12 @@ func (s *sender) send(ctx context.Context, requests []client.Request) error {
 		}
 		return nil
 	})
+}
+
+func (s *sender) leaveOutOfClosed(key client.Key) {
+	if s.voids[key.Market] != s.lines[key] { // That asks only that the market be closed.
+		s.leftOut[s.lines[key]] = fmt.Errorf("it is not put back, since %s has been closed by another request", key.Market)
+	}
 }
 
 // judgeConflict excuses a request that survived, and differs from its line only in what no line can say: the version that
@@ -262,8 +281,11 @@ func (s *sender) judgeConflict(ctx context.Context, request client.Request, conf
 		if r.Outcome == client.Accepted && askedForIt {
 			return nil
 		}
-		if m, err := s.client.ReadMarket(ctx, client.Read{Market: change.Market}); err != nil || m.Status == client.Closed {
+		if m, err := s.client.ReadMarket(ctx, client.Read{Market: change.Market}); err != nil {
 			return err
+		} else if m.Status == client.Closed {
+			s.leaveOutOfClosed(keyOf(change))
+			return nil
 		}
 		if r.Outcome != client.Accepted {
 			return whyNotAccepted(r.Outcome, r.Reason)

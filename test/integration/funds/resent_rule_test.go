@@ -284,3 +284,32 @@ func TestResendSuspendsAndClosesBeforeItVoidsAndNamesAChangeThatComesTooLate(t *
 	}
 	b.accept(changes...)
 }
+
+func TestResendLeavesOutAnAbortedRiseThatWasAskedForAgain(t *testing.T) {
+	b := open(t, oneOfEach)
+	const header = "kind,market,account,request_id,amount,limit,period\n"
+	b.accept(daily(ana, "low", client.StakeLimit, 100))
+	rise := b.resend(header + "limit,," + ana + ",rise,500,stake,day\n")
+	b.command(succeeds, rise, "must ask again")
+	b.accept(daily(ana, "again", client.StakeLimit, 500))
+	b.command(succeeds, rise, "line 2: it would loosen a limit")
+}
+
+func TestResendNamesACloseUnderTheKeyOfASuspension(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.create("north.m")
+	b.accept(client.StatusChange{Market: "north.m", RequestID: "goal", Status: client.Suspended})
+	b.accept(client.StatusChange{Market: "north.m", RequestID: "end", Status: client.Closed})
+	b.command(succeeds, b.resend(everyColumn+"close,north.m,,goal,,,\n"), "line 2: it is not put back")
+}
+
+func TestResendNamesAPlainEscrowThatItOverdraws(t *testing.T) {
+	b := openForSalvage(t)
+	market := b.nameIn("north/0")
+	b.create(market)
+	b.accept(client.Deposit{Account: market, RequestID: "card", Amount: 500})
+	b.accept(bet(market, "plain", "b", 1000), bet(market, market, "b", 500))
+	b.beginLosing()
+	b.salvageWithoutNorth()
+	b.command(succeeds, b.resend(everyColumn+"payout,"+market+",plain,win,10000,,\n"), market+" has paid out 9000 more")
+}

@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -14,8 +16,18 @@ func TestStopsOfProtocol12OutlastLaterOnes(t *testing.T) {
 	c.operateWith(older, "account exclude north.ana")
 	c.operateWith(older, "account exclude north.bo")
 	c.operateWith(older, "account freeze north.bo")
+	c.operateWith(older, "account freeze north.cy")
 	c.install(newer)
 	c.Restart()
+
+	lost := filepath.Join(t.TempDir(), "lost.csv")
+	harness.Must(t, os.WriteFile(lost, []byte("kind,market,account,request_id,amount\nexclude,,north.cy,self,\n"), 0o600))
+	harness.Await(t, "the newest protocol, which a file needs", func() error {
+		said, _ := c.run(newer, "books resend --lines 1 "+lost)
+		return harness.Mentions(said, "The ledger has the 1 request that you listed.")
+	})
+	c.operate("account read north.cy", "frozen")
+	c.operate("account reopen north.cy --account-version 2", "the account stays excluded")
 
 	c.operate("account freeze north.ana")
 	c.operate("account reopen north.ana --account-version 3", "the account stays excluded")

@@ -1,0 +1,18 @@
+# `books resend` left two things unsaid, and refused a rise that it had aborted
+
+**Mended.** A mistyped payout could overdraw a plain escrow unseen.
+
+## How it showed
+An independent test of restores listed 10000 for 1000, listed a close under a suspension's key, and sent one file after each of two losses.
+
+## Cause
+The command took its overdrafts from the books, which have only funded escrows. It passed over any conflict on a market that had closed. And it excused an aborted limit only while that was still a rise, which ends when the customer asks again.
+
+## Fix
+It reads the plain escrow of each market that the file draws on, and names the line on a closed market. It leaves out an aborted limit whenever the one in force is no looser.
+
+## Test
+`TestResendNamesAPlainEscrowThatItOverdraws`, `TestResendNamesACloseUnderTheKeyOfASuspension` and `TestResendLeavesOutAnAbortedRiseThatWasAskedForAgain`.
+
+## Cost
+A read for each such market, and a lookup for each limit. If the limit in force has since risen above the line's, an aborted rise looks like an aborted cut. The command then still stops at that line, for the operator to judge.
