@@ -20,11 +20,11 @@ const (
 // allowance is one of an account's limits at some time. The referee works each out afresh from the whole statement.
 type allowance struct {
 	schema.Limit
-	counted []*posting          // The entries of the period that follow the limit's first change.
-	debited map[schema.Key]bool // The keys of all the debits among those, refunded or not.
-	from    uint64              // The position of the first entry that may count.
-	risen   bool                // Its amount is that of a rise.
-	before  int64               // The amount before that.
+	counted []*posting            // The entries of the period that follow the limit's first change.
+	debited map[schema.Key]uint64 // The leaps at each debit among those, refunded or not.
+	from    uint64                // The position of the first entry that may count.
+	risen   bool                  // Its amount is that of a rise.
+	before  int64                 // The amount before that.
 }
 
 // passes reports whether an amount would take a count past a limit. Zero allows nothing, whatever has been won.
@@ -50,7 +50,7 @@ func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
 		}
 		name := 10*int(line.LimitKind) + int(line.LimitPeriod)
 		if line.Op == schema.SetAccountLimit && byName[name] == nil && !line.Lifts {
-			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}, debited: map[schema.Key]bool{}}
+			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}, debited: map[schema.Key]uint64{}}
 			hasLossLimit = hasLossLimit || line.LimitKind == schema.LossLimit
 		}
 		if a := byName[name]; a != nil {
@@ -62,8 +62,11 @@ func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
 			}
 			a.from = cmp.Or(a.from, line.Position)
 			undoesAnOlderBets := stated[line.Key] != 0 && stated[line.Key] < a.from
-			if a.debited[line.Key] = debited[line.Key]; line.gain() != 0 && !undoesAnOlderBets {
-				a.count(line.posting, debited)
+			if debited[line.Key] {
+				a.debited[line.Key] = line.leaps
+			}
+			if line.gain() != 0 && !undoesAnOlderBets {
+				a.count(line.posting, line.leaps, debited)
 			}
 		}
 	}
@@ -100,8 +103,11 @@ func debitReleasedBy(p *posting) schema.Key {
 }
 
 // count takes the keys of all the statement's debits so far.
-func (a *allowance) count(p *posting, debited map[schema.Key]bool) {
+func (a *allowance) count(p *posting, leaps uint64, debited map[schema.Key]bool) {
 	released := debitReleasedBy(p)
+	isReleased := func(debit *posting) bool { return debit.Key == released }
+	leapsThen, wasCounted := a.debited[released]
+	mayBeRebuilt := wasCounted && leapsThen < leaps // Only after a loss can a bet stand whose debit was refunded.
 	switch kind := p.Kind(); {
 	case a.Kind == schema.DepositLimit:
 		if p.Op == schema.Deposit {
@@ -113,7 +119,7 @@ func (a *allowance) count(p *posting, debited map[schema.Key]bool) {
 		if i := slices.IndexFunc(a.counted, func(debit *posting) bool { return debit.Key == p.As(schema.KindDebit) }); i >= 0 {
 			a.Used, a.counted = a.Used-p.Amount, slices.Delete(a.counted, i, i+1)
 		}
-	case kind == schema.KindReleaseCredit && debited[released] && !a.debited[released]: // Its bet is from before the count.
+	case kind == schema.KindReleaseCredit && debited[released] && !mayBeRebuilt && !slices.ContainsFunc(a.counted, isReleased): // Its bet is from before the count.
 	case a.Kind == schema.LossLimit && kind != schema.KindCashier:
 		a.Used -= p.gain()
 	}
