@@ -10,7 +10,7 @@ import (
 // or quiet, and leaves its earlier bets behind. Until those are answered, its cancels go to a queue of
 // their own, and leave that only when all of the token's bets that came before them have been answered.
 
-// mostMoved bounds the markets that are remembered to have changed queues.
+// mostMoved bounds the markets that are remembered to have changed queues. Once so many have, any may have.
 const mostMoved = 64
 
 // fence marks how far each of a token's queues of bets had got at some moment.
@@ -39,10 +39,8 @@ func (f fence) passed() bool {
 func (s *sender) noteMove(market uint64) {
 	if s.lastMove.passed() {
 		s.moved = s.moved[:0]
-	} else if len(s.moved) == mostMoved {
-		s.moved = slices.Delete(s.moved, 0, 1)
 	}
-	if !slices.Contains(s.moved, market) {
+	if len(s.moved) < mostMoved && !slices.Contains(s.moved, market) {
 		s.moved = append(s.moved, market)
 	}
 	s.lastMove = s.fenceBets(s.lastMove[:0])
@@ -50,7 +48,7 @@ func (s *sender) noteMove(market uint64) {
 
 // leftBetsBehind reports whether a market may have unanswered bets in a queue other than its present one.
 func (s *sender) leftBetsBehind(market uint64) bool {
-	return !s.lastMove.passed() && slices.Contains(s.moved, market)
+	return !s.lastMove.passed() && (len(s.moved) == mostMoved || slices.Contains(s.moved, market))
 }
 
 // ready returns how many of the queue's writes wait only for places.

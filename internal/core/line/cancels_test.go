@@ -11,10 +11,11 @@ import (
 
 func TestACancelStaysBehindItsBetThoughItsMarketChangesQueues(t *testing.T) {
 	const bet, cancel = 1, 2
-	// Each is a number of bets on the cancel's market, or if negative on many others.
-	for name, story := range map[string]struct{ before, between int }{
-		"it turns busy":  {-20_000, 100},
-		"it turns quiet": {20_000, -2 * mostLead},
+	// Each is a number of bets on the cancel's market, or if negative on many others. Then so many others turn busy in turn.
+	for name, story := range map[string]struct{ before, between, runs int }{
+		"it turns busy":                  {-20_000, 100, 0},
+		"it turns quiet":                 {20_000, -2 * mostLead, 0},
+		"it turns busy, and others move": {-17_000, 100, 2 * mostMoved},
 	} {
 		l, label := New(1), call.Label{Class: call.Class{Priority: call.Ordinary}}
 		l.SetWays(func(int) Way { return Way{Owner: 1, Path: usualPath} })
@@ -36,6 +37,13 @@ func TestACancelStaysBehindItsBetThoughItsMarketChangesQueues(t *testing.T) {
 		others(story.before)
 		join(schema.Place, 0, bet)
 		others(story.between)
+		for run := range story.runs {
+			others(leastLead / 2) // It stays busy.
+			for range leastLead + 8 {
+				join(schema.Place, 1+run, 0)
+			}
+			others(-leastLead / 4)
+		}
 		join(schema.Cancel, 0, cancel)
 
 		// A replica may take two queues in either order, so the cancel may leave only after the bet has its answer.
