@@ -23,7 +23,15 @@ All ran in the model of `internal/core/line`'s tests. "In order" is a bottleneck
 | No turns at the replica, so that the line alone shares | A surge's first second makes the others late, and reads and debits never pass the line |
 
 No rule keeps both of the old wishes. To a node, a steady token at 62% of the capacity and a bulk job that has taken 62% look the same. If the first is left all that it asks, so is the second, and the token beside it gets under an equal share.
-So `TestACostlySurgeLeavesALargeTokensWritesInTime`, and its twin for a small node, now ask for 99% in time at an equal share, and bound the wait at their old rate.
+
+**So two tests are weaker than at `88e2db18`.** We changed their load and their limit to fit this decision. In both, a surge leaves 80% of the capacity, so an equal share is 40%. Their token sent 50%, which only the guess at who surges could give it.
+
+| Test | At `88e2db18` | It now asks | At 50%, it now gets |
+| --- | --- | --- | --- |
+| `TestACostlySurgeLeavesALargeTokensWritesInTime` | Asked for 99% in time at 50%, and passed | That only at 40%. At 50%, all within 1.5 s | 33% in time, and waits of up to 1.4 s |
+| The same, `OnASmallNode` | Asked the same, and was a known miss, with 66% in time | That only at 40%. At 50%, all within 2 s | 24% in time, and waits of up to 1.98 s |
+
+That is a real loss for a large token. The second test lost its mark because it asks for less, and not because [its bug](bugs/a-surge-begins-with-a-long-queue.md) was mended. Both surges last only seconds: in a longer one, the token's line would fill, and its excess be refused.
 
 A relayed call now says whether the sender's line found its market busy, from protocol 15 on. The receiver used to count markets again, and could disagree.
 
