@@ -31,6 +31,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node whose add failed passes for a member](a-failed-add-passes-for-a-member.md)
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
+- [A resolve with a record waits at an owner that cannot release](a-resolve-waits-at-an-owner-that-cannot-release.md)
+- [A call waits out the line, and then a replica](a-call-waits-out-the-line-and-then-a-replica.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)

@@ -171,5 +171,5 @@ A marked loop used to stop at its first miss. [Once every seed was played](a-mar
 
 - `2+2+1/starved@north/dead@south` still stalls for over two minutes in seed 92, one of the 48 that no test played. `TestAStallOfAStarvedRegionEndsInEveryTiming` now shows that.
 - In `TestKeysInDoubtGetTheirTurnOnAThinLink`, the second seed broke *every call is answered within seconds*, which allows 5 s. We followed one such call. It waited out the line's 3 s, and then the replica's 2 s.
-  A relayed one may wait 2.5 s instead. That story now reports any call of over 5 s as a miss, and the referee stops it at 5.6 s. Everywhere else the limit is 5 s, as before. The line's patience should count towards the replica's.
+  A relayed one may wait 2.5 s instead. That is [a bug of its own](a-call-waits-out-the-line-and-then-a-replica.md).
 - In `TestManyShardsTakeBetsOverAVeryThinLink`, some shard takes no bet for 24 s or more of the 25 in some seeds: in 2 of 10 before the changes of protocol 15, and 5 of 10 after. That is too few to tell them apart. So its mark has no ceiling on the length.

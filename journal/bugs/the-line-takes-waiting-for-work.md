@@ -35,3 +35,4 @@ The fix at first stopped a node that had no ledger when a notice came. The simul
 ## Cost
 A funded bet's account is hashed once more. After an outage of over 400 ms, the new owner gets the last 2 s of writes at once, up to 262,144 from each replica.
 A write that was already waiting when its account's shard lost its owner keeps its place, for up to 2 s. So does one whose account's shard has an owner, but is slow: that is work.
+A shard whose owner can release nothing [still has the bug](a-resolve-waits-at-an-owner-that-cannot-release.md).

@@ -126,14 +126,16 @@ func TestKeysInDoubtGetTheirTurnOnAThinLink(t *testing.T) {
 		t.Skip("it takes some seconds")
 	}
 	t.Parallel()
-	known := knownissue.Open(t, "pairs-miss-the-limits").Times(8)
-	for seed := uint64(1); seed <= 4; seed++ {
+	stalls := knownissue.Open(t, "pairs-miss-the-limits").Times(4)
+	holds := knownissue.Open(t, "a-call-waits-out-the-line-and-then-a-replica").Times(3)
+	// Only some seeds hold a call for so long, so further ones are played until one does.
+	for seed := uint64(1); seed <= 4 || seed <= 24 && !holds.Missed(); seed++ {
 		inDoubt, unanswered := resolveOverAThinLink(t, seed)
-		if inDoubt >= stallLimit {
-			known.Miss(inDoubt < 25*time.Second, "seed %d: a key was in doubt for %v", seed, inDoubt.Round(100*ms))
+		if seed <= 4 && inDoubt >= stallLimit {
+			stalls.Miss(inDoubt < 25*time.Second, "seed %d: a key was in doubt for %v", seed, inDoubt.Round(100*ms))
 		}
 		if unanswered > callLimit {
-			known.Miss(unanswered < callLimit+linesOvertime, "seed %d: one call was held for %v", seed, unanswered)
+			holds.Miss(unanswered < callLimit+linesOvertime, "seed %d: one call was held for %v", seed, unanswered)
 		}
 	}
 }

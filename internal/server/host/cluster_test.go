@@ -36,7 +36,9 @@ type diskCluster struct {
 	nodes  []*diskNode
 	tuning index.Tuning
 
-	markets int // That a shard may have open, from its node's next start.
+	// These hold from a node's next start.
+	markets      int // That a shard may have open.
+	standInAfter time.Duration
 
 	linked func(from, to *diskNode) bool // Nil links all.
 	loses  func(from node.Sender, to *diskNode, payload []byte) bool
@@ -70,7 +72,7 @@ func newDiskClusterAt(t *testing.T, perRegion int, tuning index.Tuning, version 
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	c := &diskCluster{T: t, random: rand.New(rand.NewPCG(1, 2)), tuning: tuning, markets: clusterMarkets}
+	c := &diskCluster{T: t, random: rand.New(rand.NewPCG(1, 2)), tuning: tuning, markets: clusterMarkets, standInAfter: 120 * time.Millisecond}
 	for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
 		for number := 1; number == 1 || number <= perRegion && site.IsRegion(); number++ {
 			n := &diskNode{c: c, id: topology.Node(site, number), fs: memfs.New(c.random)}
@@ -127,7 +129,7 @@ func (n *diskNode) start() {
 		n.Host, err = Open(Options{
 			Node: node.Config{
 				Cluster: "test", Self: n.id, After: superseded.By, Seed: c.random.Uint64() | 1, ShardsPerRegion: 1, Founding: c.layout(), Addresses: addresses,
-				TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
+				TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: c.standInAfter,
 				CatchUpBytesPerSecond: 512 << 10, // The disks are small, and so are their reserves.
 				MaxLiveMarkets:        c.markets,
 				Speaks:                func(topology.NodeID) protocol.Version { return protocol.Newest },

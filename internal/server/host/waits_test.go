@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
@@ -145,6 +146,36 @@ func TestWritesThatWaitForAStoppedShardHoldUpNoOthers(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// With no stand-ins and South dead, North's shard keeps its owner, which can release nothing.
+func TestAResolveFindsItsRecordAtAnOwnerThatCannotRelease(t *testing.T) {
+	t.Parallel()
+	c := newDiskCluster(t, 1, index.Tuning{})
+	known := knownissue.Open(t, "a-resolve-waits-at-an-owner-that-cannot-release")
+	c.standInAfter = 0
+	for _, n := range c.nodes {
+		n.kill()
+		n.start()
+	}
+	c.run(5 * time.Second)
+	north, early := c.nodes[0], betOn("north.derby", "early")
+	north.accept(creationOf("north.derby"))
+	north.accept(early)
+	c.nodes[1].kill()
+	c.run(time.Second)
+	if a := north.ask(resolving(early)(""))[0]; a.Code != call.OK {
+		t.Fatalf("even with no key in doubt, it got %+v", a)
+	}
+
+	doubt := func(id string) schema.Request { return resolving(betOn("north.derby", id))(id) }
+	stuck, sound := north.beside(doubt, resolving(early))
+	if stuck.decided > 0 {
+		t.Errorf("the keys in doubt have %+v", *stuck)
+	}
+	if sound.decided != sound.sent || sound.longest > 100*time.Millisecond {
+		known.Miss(sound.decided > 0 && max(sound.longest, sound.longestInDoubt) < 3500*time.Millisecond, "the resolves that have a record have %+v", *sound)
 	}
 }
 
