@@ -64,6 +64,18 @@ So nothing was gained in what is decided, which is still short of 90%, and a tok
 
 The other plain runs at ten times were cut off in their audits. The other token of `token-surge` sends half of the capacity, with five twelfths of that on one market, so [the busiest shard still bears the overload](bugs/the-busiest-shard-bears-an-overload.md).
 
+### At the peak
+`homeward drill peak --duration 8s`, audited, in turn with `88e2db18` on an otherwise idle 32-core machine, four times. The candidate was `929f5ec6`, which also has the fixes to accounts and to the bounds on requests. No run was void, and none had a violation.
+
+| | p99.9, ms | CPU µs a bet |
+| --- | --- | --- |
+| Plain, `88e2db18` | 63.3, 56.1, 54.5, 55.7 | 63.6, 62.0, 58.3, 60.1 |
+| Plain, now | 59.5, 56.4, 55.2, 55.0 | 63.3, 61.7, 58.7, 60.0 |
+| Funded, `88e2db18` | 150, 161, 143, 141 | 120, 119, 114, 117 |
+| Funded, now | 148, 150, 136, 146 | 122, 117, 113, 102 |
+
+So no cost shows.
+
 ## What is left
 None of this was tried.
 

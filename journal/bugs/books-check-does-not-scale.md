@@ -11,11 +11,11 @@ An independent test of the limits ran it on an idle cluster with 768 shards a ho
 
 ## Fix
 - A stream asks for 24 shards, and then goes by the size of the books that came, at most doubling. It sends what it has every half second.
-- A ledger keeps its debts in a tree, of which a copy costs nothing. The census no longer collects them. Its pages are cut beside the loop. A fetch has 512 KiB of debts, and each page after the first takes eight fetches.
+- A ledger keeps its debts in a tree, of which a copy costs nothing. The census no longer collects them. Its pages are cut beside the loop. A fetch has 768 KiB of debts, and each page after the first takes eight fetches.
 
 The first attempt gave each shard 512 KiB, and asked for 24 at once. An independent test of that fix put one region on 10 Mbit/s, where every such fetch timed out and the check never ended.
 
-The same two tests then took 2 s and 10.2 s, once each, with the whole cluster on three busy cores.
+With 768 shards it now takes 2 s, on three busy cores. On 32 idle ones, two million debts took 7.5 to 8.4 s with that first attempt, and 30.4 to 31.0 s with 512 KiB a fetch, in turn. Most of that is a round trip and a new count for each fetch, and half of the fetches are for a home that has no debts left.
 
 ## Test
 `TestTheBooksOfTheMostShardsTakeFewFetchesAndNoLongSilence`, `TestNoFetchHasMoreDebtsThanAThinLinkCarriesInTime`, `TestDebtsComeInFullPagesWithAllElseThatALossHasLeft` and `TestBooksThatTakeManyStepsAreRightAsOfTheLast`.

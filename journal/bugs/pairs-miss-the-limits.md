@@ -173,3 +173,9 @@ A marked loop used to stop at its first miss. [Once every seed was played](a-mar
 - In `TestKeysInDoubtGetTheirTurnOnAThinLink`, the second seed broke *every call is answered within seconds*, which allows 5 s. We followed one such call. It waited out the line's 3 s, and then the replica's 2 s.
   A relayed one may wait 2.5 s instead. That is [a bug of its own](a-call-waits-out-the-line-and-then-a-replica.md).
 - In `TestManyShardsTakeBetsOverAVeryThinLink`, some shard takes no bet for 24 s or more of the 25 in some seeds: in 2 of 10 before the changes of protocol 15, and 5 of 10 after. That is too few to tell them apart. So its mark has no ceiling on the length.
+
+## One cell for another
+The changes of protocol 15 dealt the matrix's timings anew. `2+2+3/thin@north:south/dead@witness` now passes in the timing that CI plays, with its cause unmended, and `2+2+1/cut@north:south/uplink-thin@witness-1` stalls for 13.2 s.
+That one was added to the list. Its fault is older: of 48 timings, 2 miss at `88e2db18` (10.4 and 19.4 s) and 4 now (10.3 to 17.6 s), which is too few to tell apart. Leaving out the early resend of a lost append changes nothing in it.
+
+In CI's timing, the witness takes the shard when its uplink turns thin, and hands it to north-1 four seconds later. That owner's grant then takes about 7 s to be acknowledged by the witness. We did not trace why, and tried no fix.

@@ -15,8 +15,8 @@ import (
 
 const (
 	// The shards of one fetch share maxDebts, and each debt that a shard may give allows it debtBytes. So a fetch
-	// has about 512 KiB of them, which crosses a link of 10 Mbit/s in time. An owner of protocol 14 goes by their number.
-	maxDebts, debtBytes = 1 << 13, 64
+	// has about 768 KiB of them, which crosses a link of 10 Mbit/s in time. An owner of protocol 14 goes by their number.
+	maxDebts, debtBytes = 1 << 13, 96
 	// A later page of debts takes fetchesPerPage, and so is that much longer. Each page has the shards count their accounts again.
 	fetchesPerPage = 8
 	// fullBooks is the size at which books are sent without waiting for the rest. It keeps a message

@@ -45,7 +45,7 @@ func TestDebtsComeInFullPagesWithAllElseThatALossHasLeft(t *testing.T) {
 		}
 		after, more, overdrafts = got[len(got)-1], m.MoreDebts, overdrafts+len(m.Overdrafts)
 	}
-	if !slices.Equal(got, append(want, "north.last")) || overdrafts != 101 || pages != 4 {
+	if !slices.Equal(got, append(want, "north.last")) || overdrafts != 101 || pages != 3 {
 		t.Errorf("%d pages have %d names and %d overdrafts", pages, len(got), overdrafts)
 	}
 }
@@ -127,7 +127,7 @@ func TestNoFetchHasMoreDebtsThanAThinLinkCarriesInTime(t *testing.T) {
 				told += (&pb.ReadFeedResponse{Books: books}).SizeVT()
 				return err
 			}
-			if err := s.Run(t.Context()); err != nil || source.largestFrame > 600<<10 || told < least {
+			if err := s.Run(t.Context()); err != nil || source.largestFrame > 850<<10 || told < least {
 				t.Errorf("%d shards after %q: %v, with %d bytes in all and a fetch of %d", shards, after, err, told, source.largestFrame)
 			}
 		}
