@@ -15,7 +15,7 @@ An independent test of the limits ran it on an idle cluster with 768 shards a ho
 
 The first attempt gave each shard 512 KiB, and asked for 24 at once. An independent test of that fix put one region on 10 Mbit/s, where every such fetch timed out and the check never ended.
 
-With 768 shards it now takes 2 s, on three busy cores. On 32 idle ones, two million debts took 7.5 to 8.4 s with that first attempt, and 30.4 to 31.0 s with 512 KiB a fetch, in turn. Most of that is a round trip and a new count for each fetch, and half of the fetches are for a home that has no debts left.
+With 768 shards it now takes 2 s, on three busy cores. On 32 idle ones, two million debts took 7.5 to 8.4 s with that first attempt, and 30.4 to 31.0 s with 512 KiB a fetch, in turn. With 768 KiB, one run on ten shared cores took 24.4 s. Most of that is a round trip and a new count for each fetch, and half of the fetches are for a home that has no debts left.
 
 ## Test
 `TestTheBooksOfTheMostShardsTakeFewFetchesAndNoLongSilence`, `TestNoFetchHasMoreDebtsThanAThinLinkCarriesInTime`, `TestDebtsComeInFullPagesWithAllElseThatALossHasLeft` and `TestBooksThatTakeManyStepsAreRightAsOfTheLast`.

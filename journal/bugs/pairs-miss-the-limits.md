@@ -179,3 +179,6 @@ The changes of protocol 15 dealt the matrix's timings anew. `2+2+3/thin@north:so
 That one was added to the list. Its fault is older: of 48 timings, 2 miss at `88e2db18` (10.4 and 19.4 s) and 4 now (10.3 to 17.6 s), which is too few to tell apart. Leaving out the early resend of a lost append changes nothing in it.
 
 In CI's timing, the witness takes the shard when its uplink turns thin, and hands it to north-1 four seconds later. That owner's grant then takes about 7 s to be acknowledged by the witness. We did not trace why, and tried no fix.
+
+The same deal made `1+1+1/uplink-thin@north-1/cut@south:witness` stall for 11.4 s in seed 14, of the 16 that `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays. That case had no mark, and may now miss once, by under 15 s, so the test is weaker.
+Of 64 timings, one misses at `88e2db18` (10.0 s) and two now (11.4 and 14.1 s), with a median of 3.6 s in both. It is not traced.

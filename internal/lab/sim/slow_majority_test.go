@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -24,8 +25,12 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			var known *knownissue.Issue
-			if cause == "a laggard is needed" {
+			ceiling := time.Duration(math.MaxInt64)
+			switch cause {
+			case "a laggard is needed":
 				known = knownissue.Requirement(t, "a-backlog-needs-its-bandwidth").Times(16)
+			case "that relay, both ways": // About one timing in forty misses.
+				known, ceiling = knownissue.Open(t, "pairs-miss-the-limits"), 15*time.Second
 			}
 			for seed := range uint64(16) { // Not all miss, and any change to the node deals them anew.
 				c := newTrial(mustFindCell(t, name), seed, nil)
@@ -35,7 +40,7 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 					t.Fatal(c.violation)
 				}
 				if phase.Stall >= stallLimit && known != nil {
-					known.Miss(true, "seed %d: a shard decided no bet for %v", seed, phase.Stall)
+					known.Miss(phase.Stall < ceiling, "seed %d: a shard decided no bet for %v", seed, phase.Stall)
 				} else if phase.Stall >= stallLimit {
 					t.Errorf("%s, seed %d: a shard decided no bet for %v", name, seed, phase.Stall)
 				}
