@@ -520,6 +520,9 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [The current version ended another token's freeze, and then another's exclusion](the-current-version-ends-anothers-stop.md)
+- [Two ordinary files waited for each other's turns](two-files-wait-for-each-others-turns.md)
+- [A resent deposit was judged as a new one while its loss's opening was in flight](a-resent-deposit-meets-an-opening-in-flight.md)
 - [`status` said to wait, for ever, for a node that heard nobody](status-says-wait-for-a-node-that-hears-nobody.md)
 - [`status` gave the witness three times as long as it had, and said that plain bets went on](status-promises-more-than-is-left.md)
 - [Two commands passed for what they had not done, and an old role gained a right](a-command-passes-for-a-safeguard.md)

@@ -148,7 +148,12 @@ func HoldOf(d *Draft) Hold { return Hold{d} }
 
 // excuses reports whether the rule applies to a request.
 func (h Hold) excuses(req *schema.Request) bool {
-	return req.Resent && h.draft.ledger.Funds.isAfterLoss() && !h.draft.resumed
+	if !req.Resent || h.draft.resumed {
+		return false
+	}
+	// What the loss took back is known only once its Opening is applied, and a deposit needs none of that.
+	openingInFlight := h.draft.halts.leaps != h.draft.ledger.halts.leaps
+	return h.draft.ledger.Funds.isAfterLoss() || openingInFlight && req.Op == schema.Deposit
 }
 
 // excuseEntry applies it to a deposit or a withdrawal that has been judged as a new one.

@@ -60,6 +60,9 @@ func (s stopping) named(version uint64) int {
 	}
 	place := s.newest()
 	newest := s.inForce[place]
+	if newest.AskedBy != s.inForce[len(s.inForce)-1].AskedBy { // It could as well mean the freeze, which gives the status.
+		return -1
+	}
 	for _, other := range s.inForce {
 		if other.Status == newest.Status && (other.Blanket != newest.Blanket || other.AskedBy != newest.AskedBy) {
 			return -1

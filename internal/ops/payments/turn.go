@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -83,13 +84,21 @@ func (t *Turn) begin(ctx context.Context, claim Claim, check func() error) error
 	if t.generation = status.GetGeneration(); err != nil || t.generation == nil {
 		return cmp.Or(err, fmt.Errorf("%s has no ledger yet: see homeward status", status.GetNode()))
 	}
-	t.run = strings.ToLower(rand.Text()[:12]) + suffixOf(t.generation)
 	if !claim.EndsHalt {
 		if err := t.awaitEndOfLoss(ctx); err != nil {
 			return err
 		}
 	}
-	if err := t.checkAndTake(ctx, check); err != nil || claim.Batch == nil {
+	for until := time.Now().Add(t.Wait); ; {
+		t.run = strings.ToLower(rand.Text()[:12]) + suffixOf(t.generation) // A mark can be written only once.
+		if err = t.checkAndTake(ctx, check, time.Now().Before(until)); !errors.Is(err, errContended) {
+			break
+		} else if err := t.end(ctx, left); err != nil {
+			return err
+		}
+		time.Sleep(mathrand.N(5 * pollInterval))
+	}
+	if err != nil || claim.Batch == nil {
 		return err
 	}
 	return claim.Batch.record(ctx, t.client)
@@ -115,20 +124,27 @@ func (t *Turn) awaitEndOfLoss(ctx context.Context) error {
 	return nil
 }
 
+var errContended = errors.New("another file has taken one of the turns that this one needs")
+
 // checkAndTake checks first, so that a run which is refused, or is killed during its check, holds up no other file.
-func (t *Turn) checkAndTake(ctx context.Context, check func() error) error {
+// If it mayGiveWay, it returns errContended rather than wait for a turn out of order: its rival may be waiting for one that it holds.
+func (t *Turn) checkAndTake(ctx context.Context, check func() error, mayGiveWay bool) error {
 	if err := eachRota(ctx, t.rotas, t.await); err != nil {
 		return err
 	} else if err := check(); err != nil {
 		return err
 	}
 	var othersWrote atomic.Bool
+	second := min(2, len(t.rotas))
 	take := func(ctx context.Context, r *rota) error {
-		checkedAt := r.length
+		checkedAt, await := r.length, t.await
+		if mayGiveWay && !slices.Contains(t.rotas[:second], r) {
+			await = t.giveWay
+		}
 		for r.asked = true; !slices.Contains(r.runs, t.run); {
 			if err := r.write(ctx, t.client, asked, t.file, t.run); err != nil {
 				return err
-			} else if err := t.await(ctx, r); err != nil {
+			} else if err := await(ctx, r); err != nil {
 				return err
 			}
 		}
@@ -136,7 +152,6 @@ func (t *Turn) checkAndTake(ctx context.Context, check func() error) error {
 		return nil
 	}
 	// The batch's and the next are taken alone. Otherwise a file and its copy could each get some, and both be refused.
-	second := min(2, len(t.rotas))
 	for _, some := range [][]*rota{t.rotas[:1], t.rotas[1:second], t.rotas[second:]} {
 		if err := eachRota(ctx, some, take); err != nil {
 			return err
@@ -146,6 +161,14 @@ func (t *Turn) checkAndTake(ctx context.Context, check func() error) error {
 		return check()
 	}
 	return nil
+}
+
+// giveWay is await for a run that must not wait.
+func (t *Turn) giveWay(ctx context.Context, r *rota) error {
+	if err := r.read(ctx, t.client); err != nil || r.admits(t.file) {
+		return err
+	}
+	return errContended
 }
 
 // await returns once it has read that it is no other file's turn.

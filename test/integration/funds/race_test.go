@@ -139,6 +139,29 @@ func TestOneOfSeveralSpellingsOfAFileIsPaid(t *testing.T) {
 	}
 }
 
+// Their first accounts differ, so nothing puts them in order before each has asked for the turns that they share.
+func TestFilesThatShareSomeAccountsAreBothPaid(t *testing.T) {
+	b := open(t, oneOfEach)
+	for round := range 3 {
+		var runs sync.WaitGroup
+		for file := range 2 {
+			lines := []line{{fmt.Sprintf("north.r%d-a%d", round, file), "1", 100}}
+			for i := range 40 {
+				lines = append(lines, line{fmt.Sprintf("%s.r%d-c%d", []string{"north", "south"}[i%2], round, i), fmt.Sprint(5000 + 100*file + i), 100})
+			}
+			runs.Go(func() {
+				if err := b.pay(t.Context(), "deposits", fmt.Sprint("r", round, "f", file), lines, 4100, payments.Queueing{Wait: time.Minute}, quietly); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		runs.Wait()
+		if paid := b.account(fmt.Sprintf("south.r%d-c1", round)).Balance; paid != 200 {
+			t.Fatalf("%d was paid, of the 200 that is owed", paid)
+		}
+	}
+}
+
 // pause starts a run of payouts, and holds it between its check and its first payment until the test ends. To others, it is a killed run.
 func (b *bank) pause(pay payer, ids ...string) {
 	paused := make(chan struct{})

@@ -86,7 +86,7 @@ func (b *stopBook) names(i int) (versions []uint64) {
 			newest = j
 		}
 	}
-	if i == newest && !slices.ContainsFunc(b.stops, rival) {
+	if i == newest && s.AskedBy == b.stops[len(b.stops)-1].AskedBy && !slices.ContainsFunc(b.stops, rival) {
 		versions = append(versions, b.version)
 	}
 	return versions
