@@ -7,7 +7,7 @@ The changes of protocol 15 dealt the simulator's timings anew, and seed 42 of `T
 
 ## Cause
 The piece ends off the kept chain. Only its entries' epoch shows that it is of the generation that was given up, and those cannot be read. So it may be a rival history, and `beyondGaps` in `storage/copies` doubts it.
-No node mends it, since none has those entries, and nodes delete nothing. None of that code has changed since `88e2db18`.
+No node mends it, since none has those entries, and nodes delete nothing. At `88e2db18`, seeds 70, 381 and 382 of 400 end in such a refusal too.
 
 ## Fix
 None was tried. A generation's summary could name the heads that its salvage gave up, or the refusal could name the file, and say that it lies before the salvage.
