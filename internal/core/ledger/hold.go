@@ -68,6 +68,7 @@ func (f *Funds) beginLoss() {
 func (f *Funds) dateLoss() {
 	if f.loss.partial && f.loss.leaps == 0 {
 		f.loss.leaps = f.halts.leaps
+		f.noteHalt() // If its halt is over, a lull has begun by now.
 	}
 }
 

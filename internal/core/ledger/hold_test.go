@@ -66,3 +66,30 @@ func TestAHoldFromACheckpointWithoutItsLossKnowsWhatItCannotTell(t *testing.T) {
 		t.Error("only an account that has had a payout reversed may owe a withdrawal")
 	}
 }
+
+func TestAHoldFromACheckpointWithoutItsLossTellsAPlainCloseBeforeTheNextLoss(t *testing.T) {
+	opened := []schema.HaltInForce{{AskedBy: OpenedBy}}
+	for _, inForce := range [][]schema.HaltInForce{nil, opened} {
+		h := &halts{leaps: minLeap, raised: minLeap + 2, inForce: inForce}
+		saved, loaded := newFunds(1, h), newFunds(1, h)
+		saved.onHold = true
+		saved.KeepLossOutOfCheckpoints(true)
+		if err := loaded.load([][]byte{saved.checkpoint()}); err != nil {
+			t.Fatal(err)
+		}
+		loaded.dateLoss()
+		between := &market{status: schema.Closed, raised: h.raised}
+
+		*h = halts{leaps: h.leaps + minLeap, raised: h.raised + minLeap + 1, inForce: opened}
+		loaded.beginGeneration(1)
+		loaded.noteHalt()
+		hold, req := HoldOf(&Draft{ledger: &Ledger{}}), &schema.Request{Key: schema.Key{Account: "plain"}}
+		hold.draft.ledger.Funds.loss = loaded.loss
+		if got, halted := hold.mayLackBets(between, req), inForce != nil; got != halted {
+			t.Errorf("with the first loss's halt in force %v, a market that closed then may lack bets: %v", halted, got)
+		}
+		if !hold.mayLackBets(&market{status: schema.Closed, raised: h.raised}, req) {
+			t.Error("a close that was sent again after the second loss passes for one that survived")
+		}
+	}
+}
