@@ -36,7 +36,7 @@ Seconds for 40,000 deposits under ids of 16 digits, once each, on three cores of
 
 ## What it cannot tell
 
-See [the limit](bugs/a-file-is-vouched-for-wrongly.md), and two open bugs: [a lost batch](bugs/a-loss-can-take-a-batchs-keys.md) and [an excerpt that overtakes a long file](bugs/a-long-file-takes-few-accounts-turns.md).
+See [the limit](bugs/a-file-is-vouched-for-wrongly.md), and these open bugs: [a lost batch](bugs/a-loss-can-take-a-batchs-keys.md), [an excerpt that overtakes a long file](bugs/a-long-file-takes-few-accounts-turns.md), [a failed `books resend`](bugs/a-file-pays-once-a-resend-has-failed.md), [an older command](bugs/old-and-new-commands-share-no-turn.md), and [references that pass for dates](bugs/ordinary-references-pass-for-dates.md).
 A name that was respelt into a whole number before anything was paid is paid as it stands, and a program's later request under the true name is another key.
 
 ## When to decide again

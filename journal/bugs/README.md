@@ -6,6 +6,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [A second restore of one backup takes the first one's file](a-second-restore-takes-the-old-file.md)
 - [A loss can take a batch's keys](a-loss-can-take-a-batchs-keys.md)
+- [A file pays once `books resend` has failed, and its next run pays on top](a-file-pays-once-a-resend-has-failed.md)
+- [Old and new commands share no turn across batches](old-and-new-commands-share-no-turn.md)
 - [A long file takes only 64 accounts' turns](a-long-file-takes-few-accounts-turns.md)
 - [Winnings that come back after a loss make room in a later period](a-resent-payout-counts-in-a-later-period.md)
 - [A folder that an older `backup` began lacks the safeguards](an-older-backup-command-drops-the-safeguards.md)
@@ -39,6 +41,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
+- [Ordinary references pass for dates](ordinary-references-pass-for-dates.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 
 ## Limits

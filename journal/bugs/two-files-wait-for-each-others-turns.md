@@ -12,7 +12,8 @@ A run took its batch's turn and its first account's in order, and the other 63 s
 A run that finds one of the 63 taken leaves all of its turns, pauses for up to a second, and begins again under a new name. Once its 15 s are spent it waits as before, so that its refusal names the other run. To take all 64 in order would cost every such file two round trips for each.
 
 ## Test
-`TestFilesThatShareSomeAccountsAreBothPaid`.
+`TestARunThatFindsALaterAccountTakenLetsGoOfTheOthers` has a rival take one turn during the run's check.
+`TestFilesThatShareSomeAccountsAreBothPaid` races two files. Without latency they seldom meet, and it once passed with the fix taken out.
 
 ## Cost
 A file that gives way is checked again.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // spellings has names, and what one spreadsheet or another makes of each.
@@ -114,6 +115,24 @@ func TestOrdinaryReferencesArePaid(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		} else if d := twinsOf(f, "card", "884120", "1799494000101"); d.count > 0 {
 			t.Errorf("%s: %v", name, &d)
+		}
+	}
+}
+
+// Each pair is one customer's deposits on two days.
+func TestReferencesWithAStrayLetterOrMonthArePaid(t *testing.T) {
+	days := [][2]string{{"64829a55", "07609a22"}, {"796A5908", "IUN9NLLH"}, {"SET-00012345", "SET-00098765"}}
+	known := knownissue.Open(t, "ordinary-references-pass-for-dates").Times(2 * len(days))
+	for _, ids := range days {
+		if _, err := toAna(ids[0]); err != nil {
+			known.Miss(strings.Contains(err.Error(), "put # before"), "%s is refused: %v", ids[0], err)
+		}
+		f, err := toAna(verbatim + ids[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if d := twinsOf(f, ids[0]); d.count > 0 {
+			known.Miss(d.sum == 500, "#%s is doubted after %s: %v", ids[1], ids[0], &d)
 		}
 	}
 }
