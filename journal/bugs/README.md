@@ -15,6 +15,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A rotten piece of a history that was given up holds up a restore](a-rotten-piece-that-was-given-up-holds-up-a-restore.md)
+- [A page of debts never shrinks for a very thin link](a-page-of-debts-never-shrinks.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
 - [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)
 - [A release under a loss limit needs a store](a-release-under-a-loss-limit-needs-a-store.md)

@@ -17,7 +17,7 @@ Three attempts, each tried with 300 calls at once of eight such markets, on thre
 | Count the items in the bytes, and charge before decoding | 788 to 1,661 MiB, with only 150 live. The collector's percentage had been set for a heap of 12 MiB |
 | That, and at most four times the live heap as garbage | 586 to 676 MiB, in three runs |
 
-An independent test of that found that JSON items which are no objects, as in `[1,1,1]`, were still not counted, and took a node to 1.5 GiB. They are now.
+An independent test of that found that JSON items which are no objects, as in `[1,1,1]`, were still not counted, and took a node to 1.5 GiB. They are now, and that test then peaked at 685, 710, 969 and 1,090 MiB, against 469 for its control and 3,131 at `88e2db18`. We did not trace the rest.
 
 The lists come from the schema, so one that is added later is counted too. A reservation by size alone needs no count, but would have ended ordinary streams when many tokens share a node.
 

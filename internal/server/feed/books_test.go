@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
@@ -131,6 +133,35 @@ func TestNoFetchHasMoreDebtsThanAThinLinkCarriesInTime(t *testing.T) {
 				t.Errorf("%d shards after %q: %v, with %d bytes in all and a fetch of %d", shards, after, err, told, source.largestFrame)
 			}
 		}
+	}
+}
+
+// thinLink answers no fetch that it cannot carry at 3 Mbit/s before the time-out.
+type thinLink struct{ fullestBooks }
+
+func (l *thinLink) Fetch(ctx context.Context, wants []Want) []Excerpt {
+	excerpts := l.fullestBooks.Fetch(ctx, wants)
+	if takes := time.Duration(len(appendExcerpts(nil, excerpts))) * 8 * time.Second / 3_000_000; takes > fetchTimeout {
+		time.Sleep(fetchTimeout)
+		return unanswered(len(wants), "it did not answer")
+	}
+	return excerpts
+}
+
+func TestAPageOfDebtsCrossesAVeryThinLink(t *testing.T) {
+	known := knownissue.Open(t, "a-page-of-debts-never-shrinks")
+	source := new(thinLink)
+	for i := range 100_000 {
+		source.Debts.Set(ledger.Debt{Account: fmt.Sprintf("north.%06d", i), Amount: 1})
+	}
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		s := &Stream{Source: source, Cursor: Cursor{Places: make([]Place, 24)}, FromNow: true, Books: BooksFrom("")}
+		s.Send = func([]Entry, string) error { return nil }
+		err = s.Run(t.Context())
+	})
+	if err != nil {
+		known.Miss(strings.Contains(err.Error(), "it did not answer"), "%v", err)
 	}
 }
 
