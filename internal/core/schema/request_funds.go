@@ -41,6 +41,12 @@ func (r *Request) NeedsAccount() bool {
 // Debited reports whether this is a funded bet whose account has answered, whether or not it could pay.
 func (r *Request) Debited() bool { return r.Op == Place && r.Heard.Outcome != 0 }
 
+// LateAt reports whether a bet is past its notAfter.
+func (r *Request) LateAt(now Micros) bool { return r.NotAfter != 0 && now > r.NotAfter }
+
+// Unpaid reports whether a funded bet's record was made without a word from its account.
+func (r *Record) Unpaid() bool { return r.Needs.Epoch == 0 }
+
 // MeetsBalance reports whether the request's answer may turn on a funded account's balance.
 func (r *Request) MeetsBalance() bool { return r.Op == Withdraw || r.Op == Debit || r.Op == Deposit }
 

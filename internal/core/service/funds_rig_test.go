@@ -127,6 +127,7 @@ func (r *fundsRig) turn() bool {
 func describeAnswer(a *call.Answer) string {
 	reasons := map[schema.Reason]string{
 		schema.InsufficientFunds: "short", schema.AccountFrozen: "frozen", schema.UnknownAccount: "no account", schema.AboveMaxStake: "too large",
+		schema.TooLate: "too late", schema.MarketClosed: "closed", schema.MarketSuspended: "suspended",
 	}
 	switch {
 	case a.Code.Undecided():

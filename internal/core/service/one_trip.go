@@ -1,8 +1,6 @@
 package service
 
 import (
-	"cmp"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -29,30 +27,43 @@ func (sv *Service) staysHere(req *schema.Request) bool {
 	return req.Op == schema.Place && sv.shardOf(req.Account) == sv.cfg.Shard
 }
 
-// debitAndDecide is decide for such a bet.
+// debitAndDecide is decide for such a bet, and for any other that looked doomed.
 func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Refusal {
 	in, draft, here := sv.intakeNow(), sv.draft, sv.stamp()
 	if draft.Has(&bet.Key) {
 		sv.tenure.ExpectCalls(from)
 		return nil
 	}
+	if unpaid, doomed := sv.judgeUnpaid(bet); doomed {
+		return sv.decide(&unpaid, from)
+	}
 	debit := bet.DebitRequest(here)
-	if why := cmp.Or(sv.whyNot(bet), sv.whyNot(&debit)); why != nil {
+	if why := sv.whyNot(bet); why != nil {
+		return why
+	} else if !sv.staysHere(bet) {
+		sv.consultFor(bet, from)
+		return nil
+	} else if why := sv.whyNot(&debit); why != nil {
 		return why
 	}
 	var earlier schema.Record
 	_, presence, _ := sv.ledger.FindPosting(&debit, &earlier)
 	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) {
-		q := new(queued)
-		q.read(SlabOf(&call.Call{Request: *bet}).At(0), sv.now.Mono)
-		q.from = from
-		sv.calls.payments.consult(&sv.calls, q)
+		sv.consultFor(bet, from)
 		return nil
 	}
 	// Only a copy gets the verdict. The call may outlive this epoch, and the debit may not.
 	paid := *bet
 	paid.Heard = draft.DecideDebit(&debit, sv.replica.Epoch(), in.now)
 	return sv.decide(&paid, from)
+}
+
+// consultFor has the owner ask for the debit of a bet whose call waits at from.
+func (sv *Service) consultFor(bet *schema.Request, from topology.NodeID) {
+	q := new(queued)
+	q.read(SlabOf(&call.Call{Request: *bet}).At(0), sv.now.Mono)
+	q.from = from
+	sv.calls.payments.consult(&sv.calls, q)
 }
 
 // worthSendingAhead reports whether an account is at home in this region, and a wide path leads to an owner in the other.

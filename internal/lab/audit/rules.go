@@ -144,6 +144,7 @@ const fromDebit = reasons(1<<insufficientFunds | 1<<accountFrozen | 1<<accountLi
 const (
 	insufficientFunds = history.Reason(homewardv1.Reason_REASON_INSUFFICIENT_FUNDS)
 	accountFrozen     = history.Reason(homewardv1.Reason_REASON_ACCOUNT_FROZEN)
+	marketClosed      = history.Reason(homewardv1.Reason_REASON_MARKET_CLOSED)
 	unknownAccount    = history.Reason(homewardv1.Reason_REASON_UNKNOWN_ACCOUNT)
 )
 

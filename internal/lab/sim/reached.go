@@ -76,6 +76,7 @@ const (
 	ReleasedAcrossASalvage State = "a bet met releases in two generations"
 	MoneyDropped           State = "a failover dropped a money record"
 	Refunded               State = "a debit was refunded"
+	RejectedUnpaid         State = "a bet was rejected without a debit"
 	DebitSwept             State = "a sweep aborted a debit's bet"
 	BetWithoutAnAccount    State = "a bet named an unopened account"
 	PayoutToNobody         State = "a payout named an unopened account"
@@ -118,7 +119,7 @@ var States = []State{
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
 	HistoryCopied, ReplicaFreed, VolumeEvicted, VolumeRecalled, ReadFromAStore, StoreDamaged, IndexThinned, DiedWhileThinning,
 	LimitMet, LimitRose, LimitRenewed, ReopenTooSoon,
-	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid, RecordRebuilt, EntryRebuilt, ChargedIntoDebt,
+	MoneyDropped, Refunded, RejectedUnpaid, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid, RecordRebuilt, EntryRebuilt, ChargedIntoDebt,
 }
 
 // Reached counts the runs that reached each state.

@@ -41,6 +41,8 @@ func (ref *referee) checkFollows(p *posting) {
 	switch kind := p.Kind(); {
 	case kind == schema.KindBet && p.Outcome == schema.Aborted:
 		ref.checkAbort(p)
+	case kind == schema.KindBet && namesNoDebit(p):
+		ref.checkDoomed(p)
 	case kind == schema.KindBet:
 		ref.checkPaidFor(p)
 	case kind == schema.KindPayout:
@@ -105,20 +107,39 @@ func (ref *referee) debitOf(bet *posting) *posting {
 
 func (ref *referee) checkPaidFor(bet *posting) {
 	debit := ref.debitOf(bet)
-	accountsReason := bet.Reason == schema.InsufficientFunds || bet.Reason == schema.AccountFrozen || bet.Reason == schema.AccountLimit
 	switch {
 	case debit == nil:
 	case !sameBet(bet, debit):
 		ref.fail(firstTerms, "%+v follows from %+v", bet.Record, debit.Record)
 	case debit.Outcome != schema.Accepted && bet.Outcome == schema.Accepted:
 		ref.fail(noOverdraft, "%v follows from %v", bet, debit)
-	case bet.Reason != debit.Reason && (accountsReason || debit.Outcome != schema.Accepted):
+	case bet.Reason != debit.Reason && (isAccountsReason(bet.Reason) || debit.Outcome != schema.Accepted):
 		ref.fail(rejectionsAreTrue, "%v follows from %v", bet, debit)
 	case bet.Outcome == schema.Accepted && bet.Liability != -ref.keeperOf(debit.Key).money.gains[bet.Key]:
 		ref.fail(conserved, "%v follows from %v, which has another amount or was refunded", bet, debit)
 	case bet.Outcome == schema.Accepted:
 		ref.checkDayIsTrue(bet, debit)
 	}
+}
+
+func namesNoDebit(bet *posting) bool { return bet.Needs == schema.Stamp{Shard: bet.Needs.Shard} }
+
+// checkDoomed lets a bet go without a debit only if it is rejected, for a reason of its market's, and could never have been accepted.
+// Any debit under its key must still be refunded: see checkSettlement and checkConservation.
+func (ref *referee) checkDoomed(bet *posting) {
+	ref.reach(RejectedUnpaid)
+	live, created := ref.money.live[bet.Market]
+	closed, late := created && !live, bet.NotAfter != 0 && bet.DecidedAt > bet.NotAfter
+	switch {
+	case bet.Outcome != schema.Rejected || isAccountsReason(bet.Reason) || !closed && !late:
+		ref.fail(onlyReleased, "%v has %v, which names no debit, and is no rejection for being late or for a closed market", ref.shard, bet)
+	case !closed && ref.timeLeft(bet.NotAfter) > ref.deadlineMargin():
+		ref.fail(agreedDeadlines, "%v has %v, which names no debit, with %v left", ref.shard, bet, ref.timeLeft(bet.NotAfter))
+	}
+}
+
+func isAccountsReason(r schema.Reason) bool {
+	return r == schema.InsufficientFunds || r == schema.AccountFrozen || r == schema.AccountLimit
 }
 
 func sameBet(a, b *posting) bool {
@@ -213,7 +234,8 @@ func (s settlementOf) String() string { return "the settlement of " + s.posting.
 // sawTransferAnswered is for a client that has been told what became of its funded bet, release or payout.
 // The account must from now on be seen to have the debit or the credit.
 func (ref *referee) sawTransferAnswered(rec *schema.Record) {
-	if rec.Outcome == schema.Aborted || settles(rec.Key) && rec.Outcome == schema.Rejected {
+	unpaid := rec.Kind() == schema.KindBet && namesNoDebit(&posting{Record: *rec})
+	if rec.Outcome == schema.Aborted || (settles(rec.Key) || unpaid) && rec.Outcome == schema.Rejected {
 		return
 	}
 	if p := ref.money.byKey[rec.Key]; p != nil && ref.inherited[p.entry] && !ref.money.isOpen(p) {
