@@ -61,20 +61,13 @@ func (s *Slab) Add(c *Call) {
 	s.stubs = append(s.stubs, stub{c.Ticket, c.Progress})
 }
 
-// AddRelayed is Add for the bytes of a valid request.
-func (s *Slab) AddRelayed(request []byte, t Ticket) {
-	s.AddEncoded(request)
-	s.stubs = append(s.stubs, stub{Ticket: t})
-}
-
 // AddRequest appends a request whose call waits elsewhere. A slab takes either those or calls, and never both.
 func (s *Slab) AddRequest(req *schema.Request) {
 	s.starts = append(s.starts, uint32(len(s.data)))
 	s.data = schema.AppendRequest(s.data, req)
 }
 
-// AddEncoded is AddRequest for the bytes of a valid request.
-func (s *Slab) AddEncoded(request []byte) {
+func (s *Slab) addEncoded(request []byte) {
 	s.starts = append(s.starts, uint32(len(s.data)))
 	s.data = append(s.data, request...)
 }

@@ -70,7 +70,7 @@ func TestRequestsArePassedOnAsBytes(t *testing.T) {
 		data, starts = schema.AppendRequest(data, &c.Request), append(starts, uint32(len(data)))
 	}
 	for ref := range first.All() {
-		second.AddEncoded(ref.Encoded())
+		second.addEncoded(ref.Encoded())
 	}
 	for name, s := range map[string]*Slab{"copied": &second, "laid over a packet": Over(Label{}, data, starts)} {
 		if !bytes.Equal(s.Encoded(), data[len("header"):]) || !slices.Equal(callsOf(s), callsOf(&first)) {

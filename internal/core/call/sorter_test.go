@@ -10,33 +10,35 @@ import (
 
 func TestASorterKeepsLabelsApartAndTheOrderWithinEach(t *testing.T) {
 	labels := []Label{
-		{}, {Bearer: 1}, {Slot: 1}, {Token: 1}, {Doubted: true},
+		{}, {Bearer: 1}, {Slot: 1}, {Slot: 64}, {Token: 1}, {Doubted: true},
 		{Class: Class{Priority: Reads}}, {Class: Class{Reach: Owner}}, {Class: Class{Vital: true}}, {Class: Class{Paid: true}},
 	}
 	r := rand.New(rand.NewPCG(1, 1))
 	var s Sorter
 	for _, calls := range []int{1, 50, 0, 12 * MaxSlab, 50} {
 		want, got := map[Label][]uint64{}, map[Label][]uint64{}
-		var begun []*Slab
+		var begun []Label
 		label := labels[0]
 		for n := range calls {
 			if r.IntN(2) == 0 {
 				label = labels[r.IntN(len(labels))]
 			}
-			slab := s.For(label)
-			if slab.Len() == 0 {
-				begun = append(begun, slab)
+			if len(want[label])%MaxSlab == 0 {
+				begun = append(begun, label)
 			}
-			slab.Add(new(betCall(n)))
+			s.Add(label, new(betCall(n)))
 			want[label] = append(want[label], uint64(n))
 		}
 		slabs := s.Take()
 		for _, slab := range slabs {
-			for ref := range slab.All() {
-				got[slab.Label] = append(got[slab.Label], ref.Ticket().Tag)
+			for _, c := range callsOf(slab) {
+				if c.Request != betCall(int(c.Tag)).Request {
+					t.Fatalf("call %d has the request %+v", c.Tag, c.Request)
+				}
+				got[slab.Label] = append(got[slab.Label], c.Tag)
 			}
 		}
-		if !reflect.DeepEqual(got, want) || !slices.Equal(slabs, begun) {
+		if !reflect.DeepEqual(got, want) || !slices.EqualFunc(slabs, begun, func(s *Slab, l Label) bool { return s.Label == l }) {
 			t.Errorf("%d calls were lost, mislabelled or out of order", calls)
 		}
 	}
@@ -47,7 +49,7 @@ func TestASorterBeginsAnotherSlabOnlyWhenOneIsFull(t *testing.T) {
 		var s Sorter
 		for n := range 2*MaxSlab + 1 {
 			for _, label := range labels {
-				s.For(label).Add(new(betCall(n)))
+				s.Add(label, new(betCall(n)))
 			}
 		}
 		var sizes []int
@@ -63,9 +65,9 @@ func TestASorterBeginsAnotherSlabOnlyWhenOneIsFull(t *testing.T) {
 // By then another goroutine may be reading it.
 func TestASorterLeavesASlabAloneOnceItIsTaken(t *testing.T) {
 	var s Sorter
-	s.For(Label{}).Add(new(betCall(1)))
+	s.Add(Label{}, new(betCall(1)))
 	taken := s.Take()
-	s.For(Label{}).Add(new(betCall(2)))
+	s.Add(Label{}, new(betCall(2)))
 	for i, slabs := range [][]*Slab{taken, s.Take()} {
 		if len(slabs) != 1 || !slices.Equal(callsOf(slabs[0]), []Call{betCall(1 + i)}) {
 			t.Errorf("turn %d has %d slabs, and the first has %+v", i, len(slabs), callsOf(slabs[0]))
@@ -76,13 +78,13 @@ func TestASorterLeavesASlabAloneOnceItIsTaken(t *testing.T) {
 	}
 }
 
-func TestASlabBeginsWithTheRoomThatTheLastOneNeeded(t *testing.T) {
+func TestASorterAllocatesNoMoreForManySlabsThanForOneCall(t *testing.T) {
 	var s Sorter
 	c := betCall(1)
 	allocations := func(calls int) float64 {
 		return testing.AllocsPerRun(10, func() {
-			for range calls {
-				s.For(Label{}).Add(&c)
+			for n := range calls {
+				s.Add(Label{Slot: n % 100}, &c)
 			}
 			s.Take()
 		})
@@ -92,12 +94,27 @@ func TestASlabBeginsWithTheRoomThatTheLastOneNeeded(t *testing.T) {
 	}
 }
 
-func TestASorterRemembersOnlySoManyLabels(t *testing.T) {
+func TestASorterGivesUpTheMemoryOfABurst(t *testing.T) {
 	var s Sorter
-	for bearer := range uint64(3 * maxBins) {
-		s.For(Label{Bearer: bearer}).Add(new(betCall(1)))
-		if slabs := s.Take(); len(slabs) != 1 || slabs[0].Bearer != bearer || len(s.bins) > maxBins {
-			t.Fatalf("after %d labels it gives %d slabs, and has %d bins", bearer+1, len(slabs), len(s.bins))
-		}
+	for bearer := range uint64(10 * MaxSlab) {
+		s.Add(Label{Bearer: bearer}, new(betCall(1)))
+	}
+	for range 1 + spareRounds {
+		s.Add(Label{}, new(betCall(1)))
+		s.Take()
+	}
+	if cap(s.calls)+cap(s.bins) > 2*spareShare {
+		t.Errorf("it still has room for %d calls and %d slabs", cap(s.calls), cap(s.bins))
+	}
+}
+
+func TestRequestsThatWaitElsewhereGetNoTickets(t *testing.T) {
+	var s Sorter
+	told := betCall(1)
+	s.AddRequest(Label{Slot: 1}, &told.Request)
+	s.Add(Label{}, new(betCall(2)))
+	slabs := s.Take()
+	if !slices.Equal(callsOf(slabs[0]), []Call{{Request: told.Request}}) || !slices.Equal(callsOf(slabs[1]), []Call{betCall(2)}) {
+		t.Errorf("got %+v and %+v", callsOf(slabs[0]), callsOf(slabs[1]))
 	}
 }

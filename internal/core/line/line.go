@@ -100,7 +100,7 @@ func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *ca
 		return g.refusal(q.askBack(l.now))
 	}
 	label.Busy = q.market != 0 && label.Priority == call.Ordinary
-	q.joining.For(label).Add(write)
+	q.joining.Add(label, write)
 	q.add(1, 0)
 	q.joined++
 	return nil

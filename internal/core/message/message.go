@@ -196,7 +196,7 @@ func (m *Forward) Drop(unwanted func(*schema.Request) bool) {
 	for _, slab := range m.Slabs {
 		for ref := range slab.All() {
 			if ref.Read(&c); !unwanted(&c.Request) {
-				kept.For(slab.Label).AddEncoded(ref.Encoded())
+				kept.AddEncoded(slab.Label, ref.Encoded())
 			}
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // sort puts valid calls into slabs.
 func (n *Node) sort(calls []call.Call) []*call.Slab {
 	for i := range calls {
-		n.sorter.For(n.cfg.LabelOf(&calls[i])).Add(&calls[i])
+		n.sorter.Add(n.cfg.LabelOf(&calls[i]), &calls[i])
 	}
 	return n.sorter.Take()
 }

@@ -98,7 +98,7 @@ func TestTheLongestForwardFitsAPacket(t *testing.T) {
 	} {
 		var sorter call.Sorter
 		for range message.MaxForward {
-			sorter.For(call.Label{}).Add(&call.Call{Request: req})
+			sorter.Add(call.Label{}, &call.Call{Request: req})
 		}
 		f := inFullPacket(t, func(o *Outbox) {
 			o.addMessage(&shard.Message{Shard: topology.Shard(topology.North, 0), To: s1, Body: &shard.Forward{Slabs: sorter.Take()}}, false)

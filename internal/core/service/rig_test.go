@@ -252,7 +252,7 @@ func (r *replicaRig) Submit(now replica.Time, c *call.Call) { r.Joined.Submit(no
 func forwardOf(applied uint64, requests ...schema.Request) *message.Forward {
 	var slabs call.Sorter
 	for _, req := range requests {
-		slabs.For(LabelOf(&call.Call{Request: req})).AddRequest(&req)
+		slabs.AddRequest(LabelOf(&call.Call{Request: req}), &req)
 	}
 	return &message.Forward{Slabs: slabs.Take(), Applied: applied}
 }

@@ -144,7 +144,7 @@ func (c *benchCluster) turn() {
 
 func (n *benchNode) call(number int, req schema.Request) {
 	c := call.Call{Request: req}
-	n.calls[number].For(shard.LabelOf(&c)).Add(&c)
+	n.calls[number].Add(shard.LabelOf(&c), &c)
 	n.open++
 }
 

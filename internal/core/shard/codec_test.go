@@ -93,7 +93,7 @@ func at(index uint64, epoch topology.Epoch) shardlog.Place {
 func forwardOf(applied uint64, requests ...schema.Request) *Forward {
 	var slabs call.Sorter
 	for _, req := range requests {
-		slabs.For(LabelOf(&call.Call{Request: req})).AddRequest(&req)
+		slabs.AddRequest(LabelOf(&call.Call{Request: req}), &req)
 	}
 	return &Forward{Slabs: slabs.Take(), Applied: applied}
 }
