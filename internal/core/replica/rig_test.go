@@ -276,7 +276,7 @@ func (r *replicaRig) Submit(now Time, c *call.Call) {
 func forwardOf(applied uint64, requests ...schema.Request) *message.Forward {
 	var slabs call.Sorter
 	for _, req := range requests {
-		slabs.For(LabelOf(&call.Call{Request: req})).AddRequest(&req)
+		slabs.AddRequest(LabelOf(&call.Call{Request: req}), &req)
 	}
 	return &message.Forward{Slabs: slabs.Take(), Applied: applied}
 }
