@@ -121,3 +121,20 @@ func TestALimitIsSpeltWithNoStrayDigits(t *testing.T) {
 		}
 	}
 }
+
+func TestOneBurstHasNoOtherAndNoFault(t *testing.T) {
+	const at, lasts, length = 7 * time.Second, 5 * time.Second, 100 * time.Second
+	s, err := Builtin(oneBurstName, Plan{Scale: 0.001, Region: "north", Duration: length, FaultAt: at, Outage: lasts})
+	if err != nil {
+		t.Fatal(err)
+	}
+	day := s.Source.(*load.BigDay)
+	for second := time.Duration(0); second < length; second += time.Second {
+		if want := second >= at && second < at+lasts; day.InBurst(second, second+time.Second) != want {
+			t.Errorf("is %v in a burst? Want %t", second, want)
+		}
+	}
+	if s.Faults != nil {
+		t.Error("it has faults")
+	}
+}

@@ -129,7 +129,7 @@ func TestEveryBuiltinScenarioFitsItsCluster(t *testing.T) {
 		if kind.Name == "rolling-upgrade" {
 			plan.From = "homeward-old"
 		}
-		if kind.Name == bigDayName {
+		if kind.Name == bigDayName || kind.Name == oneBurstName {
 			plan.Rate = nil
 		}
 		s, err := Builtin(kind.Name, plan)
