@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -88,6 +90,59 @@ func TestAFoldOfFoldsHoldsNeitherInMemory(t *testing.T) {
 	err := FoldStates(discard, 0, 0, folds)
 	if runtime.ReadMemStats(&after); err != nil || after.TotalAlloc-before.TotalAlloc > 20*stateWindow {
 		t.Errorf("two states of %d bytes took %d, with error %v", folds[0].Size, after.TotalAlloc-before.TotalAlloc, err)
+	}
+}
+
+func TestAFoldOfCheckpointsReadsEachOnceAndHoldsItOnce(t *testing.T) {
+	f := newFunds(0, nil)
+	var states []State
+	size, read := 0, 0
+	for _, s := range changedStates(&f, 150_000) {
+		size += s.Size
+		states = append(states, State{s.Size, func() func([]byte) error {
+			next := s.Open()
+			return func(p []byte) error {
+				read += len(p)
+				return next(p)
+			}
+		}})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := FoldStates(discard, 0, 0, states)
+	runtime.ReadMemStats(&after)
+	if took := int(after.TotalAlloc - before.TotalAlloc); err != nil || read > size+len(states)*stateWindow || took > 2*size+24*stateWindow {
+		t.Errorf("of %d bytes it read %d and took %d, with error %v", size, read, took, err)
+	}
+}
+
+func TestAFoldSortsAListThatOnlyBeginsInOrderAndNamesThatShareAHash(t *testing.T) {
+	names, byHash := []string{}, map[uint32]bool{}
+	for shared := 0; shared < 8; {
+		name := fmt.Sprint("north.a", len(names))
+		if hash := hashAccount(name, 0); byHash[hash] {
+			shared++
+		} else {
+			byHash[hash] = true
+		}
+		names = append(names, name)
+	}
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(hashAccount(a, 0), hashAccount(b, 0)), cmp.Compare(a, b))
+	})
+	listing := func() State {
+		f := newFunds(0, nil)
+		for _, name := range names {
+			f.accounts.change(name)
+		}
+		return stateOfFunds(&f)
+	}
+	sorted := listing()
+	slices.Reverse(names[100:])
+	folded := mustFold(t, listing())
+	got, want := make([]byte, folded.Size), make([]byte, sorted.Size)
+	if err := cmp.Or(folded.Open()(got), sorted.Open()(want)); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the fold is out of order, or has error %v", err)
 	}
 }
 

@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
 )
 
 // FoldStates writes one state that says the same as several consecutive ones, the
@@ -21,7 +21,13 @@ func FoldStates(write func([]byte) error, salt, after uint64, states []State) er
 	}
 	fold := accountFold{salt: salt}
 	for _, r := range all.accounts {
-		fold.lists = append(fold.lists, accountList{r.state, r.left()})
+		list := accountList{r.state, r.left()}
+		if fold.beginsUnsorted(r.stateReader) {
+			if err := fold.sort(&list); err != nil {
+				return err
+			}
+		}
+		fold.lists = append(fold.lists, list)
 	}
 	size, err := fold.measure()
 	if err != nil {
@@ -76,6 +82,10 @@ type accountList struct {
 type accountFold struct {
 	salt  uint64
 	lists []accountList // Oldest first.
+
+	// Scratch space for sort.
+	unsorted []byte
+	keys     []uint64 // Each account's hash, and then its offset. They sort far faster than anything that needs a function to compare.
 }
 
 // accountCursor is a place in one of them.
@@ -95,6 +105,19 @@ func (f *accountFold) advance(c *accountCursor) bool {
 	ok := c.nextAccount()
 	c.hash = hashAccount(c.id, f.salt)
 	return ok
+}
+
+// beginsUnsorted tells a checkpoint's list by its first few accounts. A merge would find that out
+// too, but only once it had come as far as the first one's hash, and would then have to start again.
+func (f *accountFold) beginsUnsorted(r *stateReader) bool {
+	const few = 16
+	c := accountCursor{stateReader: r}
+	for range few {
+		if before := c.hash; f.advance(&c) && c.hash < before {
+			return true
+		}
+	}
+	return false
 }
 
 // measure returns the size of the merged list, which the format needs first. It puts the lists in order if need be.
@@ -149,38 +172,43 @@ func (f *accountFold) merge(visit func(raw []byte)) (unsorted *accountList, err 
 
 // sort replaces a list with a copy in memory that is in order.
 func (f *accountFold) sort(list *accountList) error {
-	var keys []uint64 // Each account's hash, and then its offset. They sort far faster than anything that needs a function to compare.
-	all, c := make([]byte, 0, list.size), f.open(list)
-	for f.advance(c) {
-		keys, all = append(keys, uint64(c.hash)<<32|uint64(len(all))), append(all, c.raw...)
+	invariant.Check(uint64(list.size) < 1<<32, "a state of %d bytes is not in order", list.size)
+	c := f.open(list)
+	f.unsorted, f.keys = slices.Grow(f.unsorted, list.size), f.keys[:0]
+	all := c.readRest(f.unsorted)
+	for offset := 0; f.advance(c); offset += len(c.raw) {
+		f.keys = append(f.keys, uint64(c.hash)<<32|uint64(offset))
 	}
 	if c.err != nil {
 		return c.err
 	}
-	invariant.Check(uint64(len(all)) < 1<<32, "a state of %d bytes is not in order", len(all))
 	at := func(key uint64) (id string, raw []byte) {
 		rest := all[uint32(key):]
 		r := wire.NewReader(rest)
 		id, _ = r.String(), r.Bytes()
-		return id, rest[:len(rest)-r.Len()]
+		return id, rest[:r.Offset()]
 	}
-	slices.Sort(keys)
-	sorted := make([]byte, 0, len(all))
-	for len(keys) > 0 {
-		alike := 1
-		for alike < len(keys) && keys[alike]>>32 == keys[0]>>32 {
-			alike++
+	slices.Sort(f.keys)
+	for i, keys := 1, f.keys; i < len(keys); i++ { // The few that share a hash go by name.
+		for j := i; j > 0 && keys[j-1]>>32 == keys[j]>>32; j-- {
+			first, _ := at(keys[j-1])
+			if second, _ := at(keys[j]); second < first {
+				keys[j-1], keys[j] = keys[j], keys[j-1]
+			}
 		}
-		slices.SortFunc(keys[:alike], func(a, b uint64) int {
-			first, _ := at(a)
-			second, _ := at(b)
-			return strings.Compare(first, second)
-		})
-		for _, key := range keys[:alike] {
+	}
+	sorted := make([]byte, 0, len(all))
+	var p keyed.Prefetcher
+	for group := range slices.Chunk(f.keys, GroupSize) {
+		for _, key := range group { // An account lies in two cache lines, as a rule.
+			p.Add(&all[uint32(key)])
+			p.Add(&all[min(int(uint32(key))+63, len(all)-1)])
+		}
+		p.Load()
+		for _, key := range group {
 			_, raw := at(key)
 			sorted = append(sorted, raw...)
 		}
-		keys = keys[alike:]
 	}
 	*list = accountList{StateOf(sorted), len(sorted)}
 	return nil

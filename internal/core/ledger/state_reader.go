@@ -90,6 +90,14 @@ func (s *stateReader) refill(buf []byte) {
 	s.window, s.unread = buf, s.unread-(size-kept)
 }
 
+// readRest makes all that is left the window, in buf, which has room for it.
+func (s *stateReader) readRest(buf []byte) []byte {
+	for s.err == nil && s.unread > 0 {
+		s.refill(buf)
+	}
+	return s.window
+}
+
 // skipTo passes over all but the last so many bytes.
 func (s *stateReader) skipTo(left int) {
 	for s.err == nil && s.unread > left {
