@@ -48,6 +48,8 @@ type Config struct {
 	CoolingOff func() time.Duration
 	// Gathering, if set, reports whether new requests should wait to be forwarded with others in a later turn.
 	Gathering func() bool
+	// ShortOfCPU reports whether the node's loop needs most of a core, or has to wait for one. Nil means no.
+	ShortOfCPU func() bool
 	// Stopped, if set, reports whether the node knows of no owner of a shard, or of one that is blocked. See Wait.OwnerIsBlocked.
 	Stopped func(topology.ShardID) (ownerless, blocked bool)
 }

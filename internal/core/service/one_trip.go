@@ -67,6 +67,7 @@ func (sv *Service) consultFor(bet *schema.Request, from topology.NodeID) {
 }
 
 // worthSendingAhead reports whether an account is at home in this region, and a wide path leads to an owner in the other.
+// Such a bet then only saves a trip that others must make anyway, so a node that is short of CPU spares itself the work.
 //
 // A bet that wants readings of the clocks also goes ahead to an owner in this region. That could otherwise
 // ask for them only once the bet was paid for, and the bet would take a third round trip.
@@ -74,7 +75,8 @@ func (sv *Service) worthSendingAhead(account string, wantsReadings bool) bool {
 	if owner := sv.replica.ForwardTo(); owner.Site() == sv.cfg.Self.Site() {
 		return wantsReadings
 	}
-	return sv.replica.WidePathAcross() && sv.shardOf(account).Home() == sv.cfg.Self.Site()
+	short := sv.cfg.ShortOfCPU != nil && sv.cfg.ShortOfCPU()
+	return !short && sv.replica.WidePathAcross() && sv.shardOf(account).Home() == sv.cfg.Self.Site()
 }
 
 // sendAhead sends each bet only once. If that is lost, the bet takes two round trips.

@@ -42,6 +42,15 @@ func TestABetIsSentAheadOnlyFromItsAccountsHome(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsShortOfCPUSendsNoBetAheadToTheOtherRegion(t *testing.T) {
+	r, req := newSouthRig(t), fundedBet("b", 1)
+	r.cfg.Shard, req.Account = topology.Shard(topology.North, 1), "south.ben"
+	r.cfg.ShortOfCPU = func() bool { return true }
+	r.take(&call.Call{Request: req})
+	r.want("debits", len(r.effects.Calls), 1)
+	r.want("forwards", len(receivers[*message.Forward](r)), 0)
+}
+
 func TestAnOwnerPlacesABetThatWasSentAheadOnlyOnceItIsDebited(t *testing.T) {
 	for escrow, debit := range map[int]call.Answer{0: {Code: call.Unavailable}, 10: recorded(schema.Accepted)} {
 		r, req := newFundsRig(t), fundedBet("b", 10)

@@ -55,6 +55,6 @@ func (r spareRunner) Run(delay time.Duration, task func()) {
 
 // judgeLeftover is called with each new status, which comes often enough.
 func (h *Host) judgeLeftover(now lease.Instant) {
-	strained := h.ShortOfCPU != nil && h.ShortOfCPU() && (node.Bursting(h.node) || h.Line().Waiting > 0)
+	strained := h.events.ShortOfCPU && (node.Bursting(h.node) || h.Line().Waiting > 0)
 	node.GiveWay(h.node, h.leftover.judge(strained, now))
 }
