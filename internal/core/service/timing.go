@@ -38,6 +38,8 @@ const (
 const (
 	// sweepEvery is how often an owner asks about an open transfer. A debit usually closes in a third of that.
 	sweepEvery = forwardAgainAfter / 2
+	// sweepAllAfter outlasts a bet's way through an overloaded shard.
+	sweepAllAfter = 4 * sweepEvery
 	// resolveAfter is how long a debit may stay open before its bet is resolved. A client has had time to retry by then.
 	resolveAfter = 3 * time.Second
 	// sweepsYieldFor is the longest that those resolves give way to retries. One may be held at another node
