@@ -46,10 +46,15 @@ func Over(label Label, data []byte, starts []uint32) *Slab {
 	return &Slab{Label: label, data: slices.Clip(data), starts: slices.Clip(starts)}
 }
 
-// NewSlab returns an empty slab with room for about so many funded bets.
-func NewSlab(label Label, calls int) *Slab {
-	const bytesEach = 112
-	return &Slab{Label: label, data: make([]byte, 0, calls*bytesEach), starts: make([]uint32, 0, calls), stubs: make([]stub, 0, calls)}
+// OrNext returns a slab with the same label that has room for a call: this one, or else an empty one that is up to twice as large.
+func (s *Slab) OrNext() *Slab {
+	if s.Len() < cap(s.starts) {
+		return s
+	}
+	const fewest, most, leastBytesEach = 2, 128, 112
+	calls := min(max(2*s.Len(), fewest), most)
+	bytes := calls * max(len(s.data)/max(s.Len(), 1)*17/16, leastBytesEach)
+	return &Slab{s.Label, make([]byte, 0, bytes), make([]uint32, 0, calls), make([]stub, 0, calls)}
 }
 
 // Len returns the number of calls.

@@ -201,7 +201,7 @@ func (t *timedBets) addOne(c *calls, q *queued, from topology.NodeID) {
 			return
 		}
 	}
-	t.add(c, run{slab: SlabOf(sent), own: true, since: c.now, from: from, arrival: arrived})
+	t.add(c, run{slab: SlabOf(sent), end: 1, own: true, since: c.now, from: from, arrival: arrived})
 }
 
 func (t *timedBets) giveUp(refuse func(*queued)) {

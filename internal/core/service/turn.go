@@ -29,7 +29,9 @@ func (sv *Service) Receive(from topology.NodeID, body message.Body) {
 }
 
 // HasCalls reports whether TakeCalls has anything to do.
-func (sv *Service) HasCalls() bool { return sv.hasQueued() || sv.calls.hasBacklog() }
+func (sv *Service) HasCalls() bool {
+	return sv.hasQueued() || sv.calls.hasBacklog() || len(sv.calls.payments.debited) > 0
+}
 
 func (sv *Service) hasQueued() bool { return sv.calls.queued() > 0 && !sv.replica.Lapsed() }
 
@@ -41,6 +43,7 @@ func (sv *Service) TakeCalls() (again bool) {
 		sweeper.closeFound()
 	}
 	calls := &sv.calls
+	calls.payments.takeDebited(calls)
 	if calls.timedBets.release(calls); sv.hasQueued() {
 		taken := calls.take()
 		if calls.hasBacklog() { // They have joined it, and it must shrink however many come.
