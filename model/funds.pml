@@ -12,6 +12,9 @@
  * A bet that is sent ahead has the market's owner ask for the same debit as the replica that took
  * the call. That is one more takeDebit, with a stamp of its own, and the bet still waits for a
  * released debit. Only with ONE_SHARD does a bet not wait: see debitAndPlace.
+ *
+ * With DOOMED, any attempt may be late, or find its market closed. The owner then rejects it with
+ * no debit, on its own terms, whatever the account has done or will do for another attempt.
  */
 
 #ifndef EPOCHS
@@ -29,7 +32,8 @@ bool excluded;    /* The second has been answered. */
 hidden byte  cut[2];
 hidden byte  no_overdraft, no_money_is_made, a_key_moves_money_once, a_rejection_is_true,
              an_answered_payout_can_be_spent, the_books_balance_at_rest,
-             a_backup_keeps_what_was_answered, a_fresh_request_is_not_refused, no_bet_passes_an_exclusion;
+             a_backup_keeps_what_was_answered, a_fresh_request_is_not_refused, no_bet_passes_an_exclusion,
+             a_conflict_is_true, an_answer_has_its_own_terms;
 
 /* What may be told to the other shard. */
 #ifdef NO_RELEASED_DEBIT
@@ -205,6 +209,11 @@ inline takeDebit(id, stake, n, forgotten) {
 #else
 #define WAS_DEBITED (statement.at[other].outcome == accepted)
 #endif
+#ifdef NO_REFUND_OF_A_RIVAL
+#define SAME_TERMS (market.at[found].outcome == aborted || market.at[found].amount == statement.at[other].amount)
+#else
+#define SAME_TERMS true
+#endif
 #ifdef NO_OUTCOME_NEED
 #define OUTCOME_NEED(n) 0
 #else
@@ -220,7 +229,7 @@ inline close(id, n) {
 	:: found && other && STILL_OPEN ->
 		check(a_key_moves_money_once, !need);
 		if
-		:: WAS_DEBITED && market.at[found].outcome != accepted ->
+		:: WAS_DEBITED && market.at[found].outcome != accepted && SAME_TERMS ->
 			append(ACCOUNT, refund, id, statement.at[other].amount, accepted, OUTCOME_NEED(n))
 		:: else ->
 			append(ACCOUNT, settlement, id, statement.at[other].amount, statement.at[other].outcome, OUTCOME_NEED(n))
@@ -302,6 +311,49 @@ inline debitAndPlace(id, stake, allowed) {
 		spend(debit, id, stake);
 		place(id, stake, statement.length, allowed)
 	:: else
+	fi
+}
+
+#ifdef NO_UNDECIDED_KEY
+#define UNDECIDED (!found || found > market.released && market.at[found].outcome == accepted)
+#else
+#define UNDECIDED !found
+#endif
+#ifdef NO_ONLY_REJECTING
+#define UNPAID_OUTCOME accepted
+#else
+#define UNPAID_OUTCOME rejected
+#endif
+
+inline rejectUnpaid(id, stake) {
+	find(found, MARKET, market.length, bet, id);
+	if
+	:: UNDECIDED -> append(MARKET, bet, id, stake, UNPAID_OUTCOME, 0)
+	:: else
+	fi
+}
+
+#ifdef NO_HIDDEN_TERMS
+#define HIDES_ITS_TERMS false
+#else
+#define HIDES_ITS_TERMS (other != stake && other != market.at[found].amount)
+#endif
+#ifdef NO_OTHER_TERMS
+#define CONFLICTS (other != market.at[found].amount)
+#else
+#define CONFLICTS (other != market.at[found].amount || other != stake)
+#endif
+
+/* A call meets its key's record. If it heard of a debit first, it has that one's stake, and knows only whether its own was another. */
+inline answer(id, stake, heardOfDebit) {
+	find(found, MARKET, market.released, bet, id);
+	find(other, ACCOUNT, statement.released, debit, id);
+	other = (other && heardOfDebit -> statement.at[other].amount : stake);
+	if
+	:: !found || market.at[found].outcome == aborted || HIDES_ITS_TERMS /* The last is undecided, and its retry asks for no debit. */
+	:: else ->
+		check(a_conflict_is_true, !CONFLICTS || stake != market.at[found].amount);
+		check(an_answer_has_its_own_terms, CONFLICTS || stake == market.at[found].amount)
 	fi
 }
 
@@ -528,6 +580,10 @@ end:
 	either(elect())
 #ifdef ONE_SHARD
 	choosing(A_BET; A_STAKE; select(also : 0 .. 1), debitAndPlace(key, stake, also))
+#endif
+#ifdef DOOMED
+	choosing(A_BET; A_STAKE, rejectUnpaid(key, stake))
+	choosing(A_BET; A_STAKE; select(also : 0 .. 1), answer(key, stake, also))
 #endif
 #ifdef EXCLUSION
 	either(exclude())

@@ -21,7 +21,7 @@ bool reconciling[2];
 hidden byte  newest, closed, stakesAgree, payoutsAgree, unrepaired, owes;
 hidden short taken, staked, credited, paidOut;
 hidden byte  no_retry_moves_money_twice, only_rebuilt_payouts_overdraw, the_books_balance_at_rest, reconciling_ends,
-             nothing_owed_is_withdrawn, halves_match_once_reconciled, a_refusal_stands;
+             nothing_owed_is_withdrawn, halves_match_once_reconciled, a_refusal_stands, a_late_retry_voids_no_bet;
 
 /* While the audit is trying a step, that only notes that it had something to write. */
 hidden byte trying, atRest;
@@ -154,6 +154,24 @@ inline place(id, n) {
 	if
 	:: TAKES_BETS && !found && newest && (!closed || MAY_BE_REMEMBERED) ->
 		write(MARKET, bet, id, statement.at[newest].amount, statement.at[newest].outcome, 0)
+	:: else
+	fi
+}
+
+#ifdef NO_HOLDING_DOOMED
+#define REJECTS_UNPAID true
+#else
+#define REJECTS_UNPAID !reconciling[MARKET]
+#endif
+
+/* A late attempt asks the account nothing. So its rejection is no half of anything, and a loss of it leaves no trace. */
+inline rejectUnpaid(id, stake) {
+	readBet(id, market.length);
+	readDebits(id, statement.length);
+	if
+	:: REJECTS_UNPAID && !found ->
+		check(a_late_retry_voids_no_bet, !(taken && closed));
+		write(MARKET, bet, id, stake, rejected, 0)
 	:: else
 	fi
 }
@@ -430,6 +448,9 @@ end:
 	choosing(A_BET; OF_MARKET, close(key, seen))
 	choosing(A_BET; OF_ACCOUNT; select(also : 0 .. 1), rebuildBet(key, seen, also))
 	choosing(A_BET; OF_MARKET, agreeWithBet(key, seen))
+#ifdef DOOMED
+	choosing(A_BET; A_STAKE, rejectUnpaid(key, stake))
+#endif
 #ifdef REFUSALS
 	choosing(A_BET; OF_MARKET, abortRefused(key, seen))
 #endif

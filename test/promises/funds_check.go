@@ -205,11 +205,24 @@ func (c *booksChecker) judgeInTime(key Key, d decision, kind pb.EntryKind, amoun
 	}
 	mayBeBarred := slices.ContainsFunc(statuses, func(status pb.AccountStatus) bool { return bars(status, kind) })
 	mayBeFree := slices.ContainsFunc(statuses, func(status pb.AccountStatus) bool { return !bars(status, kind) })
+	r, isBet := d.(*pb.Record)
+	needsNoDebit := isBet && c.isDoomed(r)
 	calledFrozen := d.GetReason() == pb.Reason_REASON_ACCOUNT_FROZEN
 	c.expect("exclusion-holds", mayBeFree || uint8(d.GetOutcome()) != accepted, "the account was %v from before it was sent: {%v}", statuses, d)
-	c.expect("frozen-is-the-reason", mayBeFree || calledFrozen, "the account was %v from before it was sent: {%v}", statuses, d)
+	c.expect("frozen-is-the-reason", mayBeFree || calledFrozen || needsNoDebit, "the account was %v from before it was sent: {%v}", statuses, d)
 	c.expect("frozen-only-if-so", mayBeBarred || everOwed || !calledFrozen, "the account was %v from before it was sent: {%v}", statuses, d)
 	c.expect("money-is-spendable", least < amount || d.GetReason() != pb.Reason_REASON_INSUFFICIENT_FUNDS, "the account had at least %d throughout {%v}", least, d)
+}
+
+// isDoomed says whether a bet was rejected when it was past its notAfter, or after its market's close. Its account need not have been asked.
+func (c *booksChecker) isDoomed(r *pb.Record) bool {
+	closes := func(change *pb.Record) bool {
+		return change.Kind == kindChange && uint8(change.Outcome) == accepted && uint8(change.Status) == closed && change.Position < r.Position
+	}
+	if r.Reason == pb.Reason_REASON_MARKET_CLOSED {
+		return slices.ContainsFunc(c.Markets[r.Market].GetRecords(), closes)
+	}
+	return uint8(r.Outcome) == rejected && r.NotAfter != nil && r.DecidedAt.AsTime().After(r.NotAfter.AsTime())
 }
 
 func (c *booksChecker) judgeRead(r AccountRead) {

@@ -256,6 +256,7 @@ func TestAfterALossNothingIsWithdrawnAbortedOrClosedUntilTheBooksAgree(t *testin
 	}{
 		"the debit is lost":        {0, cashier(schema.Withdraw, ana, "all", 950)},
 		"the bet is lost":          {1, schema.Request{Op: schema.Resolve, Key: onSouth(fundedBet("second", 7)).Key}},
+		"and its retry is late":    {1, late(onSouth(fundedBet("second", 7)))},
 		"and its market is closed": {1, schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "south.m", RequestID: "close"}, Status: schema.Closed}},
 	} {
 		t.Run(name, func(t *testing.T) {

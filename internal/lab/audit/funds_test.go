@@ -57,6 +57,14 @@ func fundedWorld() *world {
 	w.named["rival"].Result = history.AlreadyExists
 	w.enter(history.Record{Line: history.Refund, Key: key(ana, "swept").Refund(), Amount: 7}, 0)
 
+	// These are too late for a debit. The second takes its key from other terms, which have one.
+	w.lateBet("doomed", 3)
+	w.debit("overtaken", 4, 0)
+	w.lateBet("overtaken", 3)
+	w.again("loser", "overtaken").Bet = backing(4)
+	w.named["loser"].Result, w.named["loser"].NotAfter = history.AlreadyExists, 0
+	w.enter(history.Record{Line: history.Refund, Key: key(ana, "overtaken").Refund(), Amount: 4}, 0)
+
 	// The release has made room under the cap, and the payout's request id is free for a bet.
 	w.debit("payout", 20, 0)
 	last := history.Entry{Op: history.Place, Key: key(ana, "payout"), Bet: backing(20)}
@@ -128,6 +136,12 @@ func (w *world) bet(name string, stake int64, reason history.Reason) {
 		rec.Liability = stake
 	}
 	w.ask(name, history.Entry{Op: history.Place, Key: key(ana, name), Bet: backing(stake)}, rec)
+}
+
+func (w *world) lateBet(name string, stake int64) {
+	rec := history.Record{NotAfter: 1}
+	rejectAsTooLate(&rec)
+	w.ask(name, history.Entry{Op: history.Place, Key: key(ana, name), Bet: backing(stake), NotAfter: 1}, rec)
 }
 
 func (w *world) payOut(name, account string, amount int64, reason history.Reason) {
@@ -244,6 +258,18 @@ var fundedPlants = []plant{
 	{"a release never credited", Credits, func(w *world) { w.remove(history.Credit, "release") }},
 	{"a bet with a later deadline than its debit", Paid, func(w *world) { w.alter(history.Debit, "first", func(r *history.Record) { r.NotAfter = 1 }) }},
 	{"a bet without a debit", Paid, func(w *world) { w.remove(history.Debit, "first") }},
+	{"a timely bet rejected without a debit", Paid, func(w *world) { w.remove(history.Debit, "capped"); w.remove(history.Refund, "capped") }},
+	{"a bet called late in time, without a debit", Paid, func(w *world) {
+		w.rewrite("doomed", func(r *history.Record) { r.NotAfter = r.DecidedAt })
+	}},
+	{"a late bet called frozen without a debit", Paid, func(w *world) { w.rewrite("doomed", func(r *history.Record) { decide(r, accountFrozen) }) }},
+	{"a late bet accepted without a debit", Paid, func(w *world) { w.rewrite("doomed", accept) }},
+	{"an open market called closed, without a debit", Outcomes, func(w *world) {
+		w.rewrite("doomed", func(r *history.Record) { decide(r, marketClosed) })
+	}},
+	{"a debit that lost its key, never refunded", Refunds, func(w *world) { w.remove(history.Refund, "overtaken") }},
+	{"a debit that lost its key, and that nobody sent", Asked, func(w *world) { w.forget("loser") }},
+	{"an unpaid bet's own terms called a conflict", Terms, func(w *world) { w.again("retry", "overtaken").Result = history.AlreadyExists }},
 	{"a larger stake on a smaller debit", Paid, func(w *world) {
 		w.alter(history.Debit, "first", func(r *history.Record) { r.Bet, r.Amount = backing(59), 59 })
 	}},

@@ -340,12 +340,16 @@ func toAPI(r history.Record) *homewardv1.Record {
 			rules.MaxLiability = d.Rules.MaxLiability
 		}
 	}
+	var notAfter *timestamppb.Timestamp
+	if r.NotAfter != 0 {
+		notAfter = timestamppb.New(time.UnixMicro(r.NotAfter))
+	}
 	return &homewardv1.Record{
 		Market: r.Market, Account: r.Account, RequestId: r.RequestID, Position: r.Position, Epoch: r.Epoch,
 		Outcome: homewardv1.Outcome(r.Outcome), Reason: homewardv1.Reason(r.Reason), Liability: r.Liability,
 		Bet:       &homewardv1.Bet{Selection: r.Bet.Selection, Side: homewardv1.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake},
 		DecidedAt: timestamppb.New(time.UnixMicro(r.DecidedAt)), Status: homewardv1.MarketStatus(r.Status), Version: r.Version,
-		MarketVersion: r.MarketVersion, Blanket: r.Blanket, AskedBy: r.AskedBy, Rules: rules,
+		MarketVersion: r.MarketVersion, Blanket: r.Blanket, AskedBy: r.AskedBy, Rules: rules, NotAfter: notAfter,
 		Kind: homewardv1.RecordKind(r.Kind), BetRequestId: d.BetRequestID, Amount: d.Amount, Remaining: d.Remaining,
 	}
 }

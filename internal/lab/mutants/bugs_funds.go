@@ -95,6 +95,18 @@ var fundsBugs = []bug{
 		"if false {",
 	},
 
+	// Doomed bets.
+	{
+		"Funds: reject a bet on a suspended market unpaid", "core/ledger/unpaid.go",
+		"m.status != schema.Closed",
+		"m.status == schema.Open",
+	},
+	{
+		"Funds: compare an unpaid record with a rival's terms", "core/service/doomed.go",
+		"return sent.OtherTerms &&",
+		"return false &&",
+	},
+
 	// Statuses, deposits and withdrawals.
 	{
 		"Funds: let a withdrawal pass a freeze", "core/ledger/account.go",
@@ -348,6 +360,7 @@ func init() {
 		"Funds: decide a parked request without finding its key again": {"core/service", "TestAParkedDebitWhoseKey"},
 		"Funds: go on debiting for a market that has stopped":          {"core/service", "TestAShardThatClosesNoTransfers"},
 		"Funds: hold no withdrawal while reconciling":                  {"core/service", "TestAfterALossNothingIs"},
+		"Funds: compare an unpaid record with a rival's terms":         {"core/service", "TestOnlyOtherTerms"},
 		"Funds: hold no resolve while reconciling":                     {"core/service", "TestAfterALossNothingIs"},
 	})
 }
