@@ -1,17 +1,19 @@
-# Ordinary references pass for dates
+# Ordinary references passed for dates
 
-**Open.** Files that `88e2db18` paid are refused. With the `#` that the refusal asks for, the same customer's deposit in the next day's file is refused too, until it is given `--others`. No money moves wrongly.
+**Mended.** No release has this. Files that `88e2db18` paid were refused. With the `#` that the refusal asked for, the same customer's deposit in the next day's file needed `--others`. No money moved wrongly.
 
 ## How it showed
-An independent test of [the rule for names](../names-in-files.md) used random ids of 8 to 16 hexadecimal digits, and of 6 or 8 letters and digits. A file of 1,000 lines nearly always had one such as `64829a55` or `IUN9NLLH`. `SET-00012345` is always refused.
+An independent test of [the rule for names](../names-in-files.md) used random ids of 8 to 16 hexadecimal digits, and of 6 or 8 letters and digits. A file of 1,000 lines nearly always had one such as `64829a55` or `IUN9NLLH`. `SET-00012345` was always refused.
 
 ## Cause
-`isValue` takes any `a`, `p`, `t` or `z` after a first digit for a time's mark, and any beginning of a month for a date, however many digits stand beside it.
-`savedAs` then gives every such name the form `akin`, so each may be a spelling of any other, whatever their amounts and batches.
+`isValue` took any `a`, `p`, `t` or `z` after a first digit for a time's mark, any beginning of a month for a date, and any word after that for a weekday.
 
 ## Fix
-None was tried. To try: count a mark only after digits that could be a time, a month only beside groups short enough for a day or a year, and a word after it only if it could be a weekday.
-Hold the narrower rule against a real spreadsheet first, since Calc respells `SEP-10234` and `SEP-1Di`, and a name that wrongly passes for text is paid twice.
+We gave LibreOffice Calc some 14,000 random names with a month or a mark, in six locales. It took no number of over six digits for a year, no lone letter for a mark, and only its own weekdays.
+So a lone letter now counts only in a name that has a time of day, a month only if no number has seven digits, and a word after it only if it begins a weekday.
+That trial also found dates that had passed for text, such as `dec-144-di` and `07.sep.di`. Those now need the mark.
+
+About one in fifty random ids of 8 hexadecimal digits is still refused, such as `01234567` or `12345e07`. Spreadsheets do respell those.
 
 ## Test
-`TestReferencesWithAStrayLetterOrMonthArePaid`, which is expected to fail.
+`TestReferencesWithAStrayLetterOrMonthArePaid`, `TestRandomReferencesArePaidUnlessTheyAreNumbersOrDates` and `TestNoNameThatCalcRespeltPassesForText`.

@@ -26,9 +26,12 @@ const (
 		mayo junio julio agosto septiembre octubre noviembre diciembre gennaio febbraio aprile maggio giugno luglio settembre ottobre dicembre janeiro
 		fevereiro marco maio junho julho setembro outubro novembro dezembro tammi helmi maalis huhti touko elokuu syys loka marras joulu`
 	truths = `true|false|waar|onwaar|wahr|falsch|vrai|faux|verdadero|verdadeiro|vero|falso|sant|sann|usann|sand|falskt?|tosi|prawda|(ne)?pravda|igaz|hamis`
-
-	// marks are the words that follow the first digit of a time.
-	marks = ` t z a p am pm `
+	// weekdays may end a date, cut to two letters or more.
+	weekdays = `monday tuesday wednesday thursday friday saturday sunday maandag dinsdag woensdag donderdag vrijdag zaterdag zondag montag dienstag
+		mittwoch donnerstag freitag samstag sonntag mandag tirsdag tisdag onsdag torsdag fredag lundi mardi mercredi jeudi vendredi samedi dimanche lunes
+		martes miercoles jueves viernes sabado domingo lunedi martedi mercoledi giovedi venerdi sabato domenica segunda terca quarta quinta sexta luni marti
+		miercuri joi vineri duminica maanantai tiistai keskiviikko torstai perjantai lauantai sunnuntai poniedzialek wtorek czwartek pt sobota niedziela st
+		nedele pazartesi pzt persembe cumartesi cmt senin selasa rabu kamis jumat sabtu minggu isnin khamis ahad`
 )
 
 var (
@@ -36,21 +39,26 @@ var (
 	neverValue = regexp.MustCompile(`^([\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}|\d{3,}(-\d{3,})+)$|_`)
 	// wordyValue is the values with other words than months and marks: 4e2, the formula -A1, the sum of money RM1.50, and truth values.
 	wordyValue = regexp.MustCompile(`^(-?[\d.]+e-?[\d.]+-?|([-:.]+[a-z]{0,3}\d+)+|[a-z]{1,3}\.?\d+\.\d\d|` + truths + `)$`)
-	// withWeekday is a date if its first word is a month, as in mar-27fri.
-	withWeekday = regexp.MustCompile(`^([a-z]+)[-.\d]*\d[a-z]+\.?$`)
+	// withClock has a time of day, where the letters t, z, a and p are no words. In 64829a55 they are.
+	withClock = regexp.MustCompile(`:\d|^\d{1,4}[-.]\w+[-.]\d{1,4}t\d|^\d{6,8}t\d{4,6}z?$`)
+	// beyondYears has more digits than a spreadsheet takes for a year, so a month's name in it is only a word, as in SET-00012345.
+	beyondYears = regexp.MustCompile(`\d{7}`)
 	// priced is text, unless its letters are the spreadsheet's own currency, as RM is in Malaysia.
 	priced = regexp.MustCompile(`^(?:[A-Za-z]{1,3}\.?(\d+)|(\d+)[A-Za-z]{1,3})$`)
 	// compactTime is the whole numbers that a format can make of a date or a time: 2205, 46458, 20270312 or 20270312220540.
 	compactTime = regexp.MustCompile(`^([1-9]\d{3,7}|[1-3]\d{9,13})$`)
-	isMonth     = map[string]bool{}
+
+	isMonth, isWeekday = beginnings(months+fullMonths, 3), beginnings(weekdays, 2)
 )
 
-func init() {
-	for _, month := range strings.Fields(months + fullMonths) {
-		for end := 3; end <= len(month); end++ {
-			isMonth[month[:end]] = true
+func beginnings(words string, shortest int) map[string]bool {
+	all := map[string]bool{}
+	for _, word := range strings.Fields(words) {
+		for end := shortest; end <= len(word); end++ {
+			all[word[:end]] = true
 		}
 	}
+	return all
 }
 
 func isDigits(name string) bool { return name != "" && strings.Trim(name, "0123456789") == "" }
@@ -60,11 +68,15 @@ func isDigits(name string) bool { return name != "" && strings.Trim(name, "01234
 func isValue(name string) bool {
 	if name = strings.ToLower(name); isDigits(name) || wordyValue.MatchString(name) {
 		return true
-	} else if words := withWeekday.FindStringSubmatch(name); words != nil && isMonth[words[1]] {
-		return true
 	}
+	afterMonth := false
 	for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return r < 'a' || r > 'z' }) {
-		if marksTime := strings.Contains(marks, " "+word+" ") && name[0] <= '9'; !marksTime && !isMonth[word] {
+		ofTime := word == "am" || word == "pm" || slices.Contains([]string{"t", "z", "a", "p"}, word) && withClock.MatchString(name)
+		switch {
+		case isMonth[word] && !beyondYears.MatchString(name):
+			afterMonth = true
+		case isWeekday[word] && afterMonth, ofTime && name[0] <= '9':
+		default:
 			return false
 		}
 	}

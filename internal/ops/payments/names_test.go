@@ -3,13 +3,13 @@ package payments
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // spellings has names, and what one spreadsheet or another makes of each.
@@ -121,18 +121,36 @@ func TestOrdinaryReferencesArePaid(t *testing.T) {
 
 // Each pair is one customer's deposits on two days.
 func TestReferencesWithAStrayLetterOrMonthArePaid(t *testing.T) {
-	days := [][2]string{{"64829a55", "07609a22"}, {"796A5908", "IUN9NLLH"}, {"SET-00012345", "SET-00098765"}}
-	known := knownissue.Open(t, "ordinary-references-pass-for-dates").Times(2 * len(days))
-	for _, ids := range days {
-		if _, err := toAna(ids[0]); err != nil {
-			known.Miss(strings.Contains(err.Error(), "put # before"), "%s is refused: %v", ids[0], err)
+	for _, ids := range [][2]string{
+		{"64829a55", "07609a22"}, {"796A5908", "IUN9NLLH"}, {"SET-00012345", "SET-00098765"}, {"2027-001A", "1234-Z-55"}, {"MAR-12X", "mar-2027-fee"},
+	} {
+		for i, paid := range ids {
+			for _, mark := range []string{"", verbatim} {
+				if f, err := toAna(mark + ids[1-i]); err != nil || twinsOf(f, paid).count > 0 {
+					t.Errorf("%s is doubted after %s, or gets %v", mark+ids[1-i], paid, err)
+				}
+			}
 		}
-		f, err := toAna(verbatim + ids[1])
-		if err != nil {
-			t.Fatal(err)
+	}
+}
+
+// A spreadsheet does respell those that are only digits, or digits and an e.
+func TestRandomReferencesArePaidUnlessTheyAreNumbersOrDates(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	number := regexp.MustCompile(`(?i)^\d+(e\d+)?$`)
+	for _, alphabet := range []string{"0123456789abcdef", "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"} {
+		var refused []string
+		for range 10_000 {
+			id := make([]byte, 8)
+			for i := range id {
+				id[i] = alphabet[dice.IntN(len(alphabet))]
+			}
+			if !number.Match(id) && isValue(string(id)) {
+				refused = append(refused, string(id))
+			}
 		}
-		if d := twinsOf(f, ids[0]); d.count > 0 {
-			known.Miss(d.sum == 500, "#%s is doubted after %s: %v", ids[1], ids[0], &d)
+		if len(refused) > 10 {
+			t.Errorf("these pass for dates: %v", refused)
 		}
 	}
 }
@@ -225,7 +243,10 @@ func TestAPaidLineIsRefusedUnderAnyValue(t *testing.T) {
 }
 
 func TestNoNameThatCalcRespeltPassesForText(t *testing.T) {
-	for _, name := range []string{"1234e005", "SEP-10234", "007E000123", "-12e-3", "12e-2027", "3e003-", "sep-32027mon", "SEP-1Di"} {
+	for _, name := range []string{
+		"1234e005", "SEP-10234", "007E000123", "-12e-3", "12e-2027", "3e003-", "sep-32027mon", "SEP-1Di",
+		"dec-144-di", "1-sep-00di", "07.sep.di", "feb-528637-dinsdag", "set.00-seg", "SEP-012345", "0000000008am", "000001:000am",
+	} {
 		if _, err := toAna(name); err == nil {
 			t.Errorf("%s is paid", name)
 		}
