@@ -58,6 +58,12 @@ func (c *Client) ReopenAll(ctx context.Context, halt string, report func(Progres
 
 // ListHalts returns the halts that are in force, oldest first, and the shards that neither region could ask.
 func (c *Client) ListHalts(ctx context.Context) (halts []*Halt, unreachable []string, err error) {
+	all, err := c.ReadHalts(ctx)
+	return all.GetHalts(), all.GetUnreachable(), err
+}
+
+// ReadHalts is [Client.ListHalts], and also says whether funds are on hold after a loss.
+func (c *Client) ReadHalts(ctx context.Context) (*v1.ListHaltsResponse, error) {
 	r := c.awaitVia(ctx, c.firstRegion().String(), haltQuery{})
 	if answered, _ := parseRegion(r.Region); len(r.halts.GetUnreachable()) > 0 {
 		other := c.awaitVia(ctx, answered.other().String(), haltQuery{})
@@ -65,7 +71,7 @@ func (c *Client) ListHalts(ctx context.Context) (halts []*Halt, unreachable []st
 			r = other
 		}
 	}
-	return r.halts.GetHalts(), r.halts.GetUnreachable(), r.Err
+	return r.halts, r.Err
 }
 
 // passPause comes before another try at the shards that gave no answer.

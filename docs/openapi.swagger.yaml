@@ -2704,6 +2704,10 @@ definitions:
         items:
           type: string
         description: The shards that could not be asked. They may have other halts.
+      fundsOnHold:
+        type: boolean
+        description: Some shard still waits for ResumeFunds, after a salvage or a
+          restore.
   ListMarketsRequest:
     type: object
     properties:

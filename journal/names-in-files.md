@@ -1,7 +1,7 @@
 # A file may have only names that spreadsheets leave alone
 
 This stands, and replaces most of [telling a repeat](repeats-in-files.md). A name in a file must be text or a whole number, or else have `#` before it.
-That removed the rota of all deposits and over 500 lines. We removed batches' records and most shared turns too, and had to bring [both](bugs/a-corrected-id-is-paid-again.md) [back](bugs/files-shared-no-turn.md). Its price is that files with ids such as `007` or `2027-03-12` must be changed once, where they are made.
+That removed over 500 lines. We removed batches' records and most shared turns too, and had to bring [both](bugs/a-corrected-id-is-paid-again.md) [back](bugs/files-shared-no-turn.md). Its price is that files with ids such as `007` or `2027-03-12` must be changed once, where they are made.
 
 ## The problem
 
@@ -36,7 +36,7 @@ Seconds for 40,000 deposits under ids of 16 digits, once each, on three cores of
 
 ## What it cannot tell
 
-See [the limit](bugs/a-file-is-vouched-for-wrongly.md), and these open bugs: [a lost batch](bugs/a-loss-can-take-a-batchs-keys.md), [an excerpt that overtakes a long file](bugs/a-long-file-takes-few-accounts-turns.md), [a failed `books resend`](bugs/a-file-pays-once-a-resend-has-failed.md), [an older command](bugs/old-and-new-commands-share-no-turn.md), and [references that pass for dates](bugs/ordinary-references-pass-for-dates.md).
+See [the limit](bugs/a-file-is-vouched-for-wrongly.md), and [a lost batch](bugs/a-loss-can-take-a-batchs-keys.md).
 A name that was respelt into a whole number before anything was paid is paid as it stands, and a program's later request under the true name is another key.
 
 ## When to decide again

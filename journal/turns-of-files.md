@@ -43,6 +43,19 @@ Seconds for 100,000 lines with numbers for ids, on one node a region with 35 ms 
 A run is now named by its amounts too. We tried giving it one rota, named by the generation, and [that paid twice](bugs/files-shared-no-turn.md).
 A single `market payout` takes none: it is one request, and scripts run many at once.
 
+## One rota for all deposits
+
+For a while each account had a rota, so that [a file for new accounts needed no store](bugs/a-file-of-deposits-needs-a-store.md). A file took 64 of them at most. That bred [an excerpt that paid twice](bugs/a-long-file-takes-few-accounts-turns.md), [a deadlock](bugs/two-files-wait-for-each-others-turns.md), and [a race with the released command](bugs/old-and-new-commands-share-no-turn.md).
+Two runs exclude each other only if they write to one place that both can name. Any such place grows old, and the released command knows only one.
+
+| Option | Built | Verdict |
+| --- | --- | --- |
+| Every account's rota | No | Two records and a market for each line, and the released command takes none of them |
+| Accounts' rotas for short files, and one for long files, each reading the other's | No | Two mechanisms. It needs a store after one long file, and nodes would have to refuse the released command |
+| A rota for each day | No | A paused or killed run outlasts its day, so the old ones must be read |
+| A new rota after each turn, numbered by an account's count of entries | No | It needs no store, but any bettor's rejected debit moves that count, and nodes would have to refuse the released command |
+| The one rota, whose links a thin index keeps | Yes | Chosen. It deletes the sample and the giving way, and needs a store only to read the last turn |
+
 ## When to decide again
 
 If killed runs often hold up unrelated deposits, or if files of deposits must be paid side by side. The ledger must then refuse a payment whose turn has passed.

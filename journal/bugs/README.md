@@ -6,9 +6,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [A second restore of one backup takes the first one's file](a-second-restore-takes-the-old-file.md)
 - [A loss can take a batch's keys](a-loss-can-take-a-batchs-keys.md)
-- [A file pays once `books resend` has failed, and its next run pays on top](a-file-pays-once-a-resend-has-failed.md)
-- [Old and new commands share no turn across batches](old-and-new-commands-share-no-turn.md)
-- [A long file takes only 64 accounts' turns](a-long-file-takes-few-accounts-turns.md)
 - [Winnings that come back after a loss make room in a later period](a-resent-payout-counts-in-a-later-period.md)
 - [A folder that an older `backup` began lacks the safeguards](an-older-backup-command-drops-the-safeguards.md)
 - [A backlog of funded bets is not worked off](a-funded-backlog-is-not-worked-off.md)
@@ -17,6 +14,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A rotten piece of a history that was given up holds up a restore](a-rotten-piece-that-was-given-up-holds-up-a-restore.md)
 - [A page of debts never shrinks for a very thin link](a-page-of-debts-never-shrinks.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
+- [A file of deposits to new accounts can need a store](a-file-of-deposits-needs-a-store.md)
 - [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)
 - [A release under a loss limit needs a store](a-release-under-a-loss-limit-needs-a-store.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
@@ -42,7 +40,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
-- [Ordinary references pass for dates](ordinary-references-pass-for-dates.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 
 ## Limits
@@ -84,6 +81,9 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
+- [A file paid once `books resend` had failed, and its next run paid on top](a-file-pays-once-a-resend-has-failed.md)
+- [Old and new commands shared no turn across batches](old-and-new-commands-share-no-turn.md)
+- [A long file took only 64 accounts' turns](a-long-file-takes-few-accounts-turns.md)
 - [Files that could pay the same money shared no turn](files-shared-no-turn.md)
 - [A corrected id was paid again in its own batch](a-corrected-id-is-paid-again.md)
 - [After a salvage, a respelt copy of a file paid twice](a-salvage-lets-a-respelt-file-pay-twice.md)
@@ -276,7 +276,6 @@ These, and all below, are mended.
 - [A reversal let huge bets fill a market's escrow](a-reversal-lets-huge-bets-fill-the-escrow.md)
 - [A cut after a rise that had come due waited for a clock](a-cut-after-a-rise-waits-for-a-clock.md)
 - [A deposit beyond `max_accounts` stayed in doubt](a-deposit-beyond-max-accounts-stays-in-doubt.md)
-- [A file of deposits to new accounts needed a store](a-file-of-deposits-needs-a-store.md)
 - [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
 - [The line took waiting for work](the-line-takes-waiting-for-work.md)
 - [An exclusion with an end waited behind ordinary calls](a-dated-exclusion-is-not-a-stop.md)
@@ -525,6 +524,7 @@ These, and all below, are mended.
 
 ## Commands and repairs
 - [The current version ended another token's freeze, and then another's exclusion](the-current-version-ends-anothers-stop.md)
+- [Ordinary references passed for dates](ordinary-references-pass-for-dates.md)
 - [Two ordinary files waited for each other's turns](two-files-wait-for-each-others-turns.md)
 - [A resent deposit was judged as a new one while its loss's opening was in flight](a-resent-deposit-meets-an-opening-in-flight.md)
 - [`status` said to wait, for ever, for a node that heard nobody](status-says-wait-for-a-node-that-hears-nobody.md)

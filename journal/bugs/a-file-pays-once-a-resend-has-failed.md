@@ -1,17 +1,23 @@
-# A file pays once `books resend` has failed, and its next run pays on top
+# A file paid once `books resend` had failed, and its next run paid on top
 
-**Open.** A lost payout of 400 and its correction of 450 are both paid. The correction and the mended `books resend` both exit 0. `88e2db18` has this.
+**Mended.** A lost payout of 400 and its correction of 450 were both paid. The correction and the mended `books resend` both exited 0. `88e2db18` has this.
 
 ## How it showed
 An independent test of the turns left a corrected file waiting out a loss's halt, and gave `books resend` a reversal with a mistyped id. That ended the halt, stopped at the bad line before its payouts, and gave up its turn.
 The correction was then checked against a market that lacked the 400, and paid. The mended file put the 400 back.
 
 ## Cause
-`Turn.awaitEndOfLoss` waits for the halt, and not for the hold. But `sendInOrder` must end the halt before it sends payouts, so from then on only its turn keeps files out.
+Files waited for the loss's halt to end, and not for its hold. But `sendInOrder` must end the halt before it sends payouts, so from then on only its turn kept files out.
 
 ## Fix
-None was tried. To try: have files wait for the hold to end, which a cashier must then be able to see. That would also close [the way round a halt that is ended by hand](a-loss-can-take-a-batchs-keys.md).
-Keeping the failed run's turn is not enough: the mended file has other lines, and so would need `--stopped`, and may list markets that the first did not.
+`ListHalts` says whether funds are on hold, and files wait for that too. The flag travels between nodes in a field that the answer to a list left unused, so no format changes.
+A ledger of plain accounts may end the halt by hand and stay on hold for good. So payouts wait for the hold only once `books resend` has asked for its turn. Deposits always do, since none is decided until then.
+
+To keep the failed run's turn would not do. The mended file has other lines, and so would need `--stopped`, and it may list markets that the first did not.
+Nor would that command's own marks alone: to read that it has finished would need a store from `keep_local` after any loss.
 
 ## Test
-`TestNoFileIsPaidBetweenAResendThatFailedAndItsNextRun`, which is expected to fail. It starts the correction after the failure, where a waiting one would be checked.
+`TestNoFileIsPaidBetweenAResendThatFailedAndItsNextRun`, for funded and plain accounts, and for a market that only the mended file lists. `TestOnlyDepositsWaitForAHoldWhoseHaltWasEndedByHand`.
+
+## Cost
+After a failed `books resend`, no file is paid, and `market reverse` and `market resettle` are refused, until one has succeeded.

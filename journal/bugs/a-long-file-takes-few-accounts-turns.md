@@ -1,15 +1,18 @@
-# A long file takes only 64 accounts' turns
+# A long file took only 64 accounts' turns
 
-**Open.** A file with `#007` and a few of its lines with `7` can both be paid, if they run at the same moment in different batches, each under its own total. `88e2db18` does not have this.
+**Mended.** A file with `#007` and a few of its lines with `7` could both be paid, if they ran at the same moment in different batches, each under its own total. No release has this.
 
 ## How it showed
 We worked it out from [the fix](files-shared-no-turn.md), and wrote its test.
 
 ## Cause
-A file takes the turns of the 64 accounts whose hashes are least. A whole copy takes the same ones. An excerpt of a tenth of a long file shares none about once in 1,000 times, and a single line mostly shares none.
+A file took the turns of the 64 accounts whose hashes were least. A whole copy took the same ones, but a single line mostly shared none.
 
 ## Fix
-None yet. A turn for every account would treble a file's writes, and one for all [needs a store](a-file-of-deposits-needs-a-store.md) unless the ledger keeps that market resident.
+[All such deposits share one rota again](../turns-of-files.md#one-rota-for-all-deposits). The sample, the accounts' rotas and the giving way are gone.
 
 ## Test
-`TestAFewLinesOfACopyInAnotherBatchThatOvertakeALongFileAreSeen`, which is expected to fail.
+`TestAFewLinesOfACopyInAnotherBatchThatOvertakeALongFileAreSeen`, with the excerpt as a file of deposits and as one of `books resend`.
+
+## Cost
+Such files run one at a time, as in `88e2db18`, and [can need a store](a-file-of-deposits-needs-a-store.md).

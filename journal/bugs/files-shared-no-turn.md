@@ -11,11 +11,11 @@ We had left each run one rota, and named it by the generation. But a check is tr
 
 ## Fix
 `books resend` takes the turn of each market that it pays from. No other command checks, or asks for a turn, during a loss's halt, so none holds that up.
-Deposits under ids that are not text take their accounts' turns, [up to 64](a-long-file-takes-few-accounts-turns.md). One rota for all [needed a store](a-file-of-deposits-needs-a-store.md).
+Deposits under ids that are not text took their accounts' turns, [up to 64](a-long-file-takes-few-accounts-turns.md), and now share one rota again.
 Rotas have their old names. A run's name has the generation instead, and a run of an earlier one counts as stopped.
 
 ## Test
 `TestNoFileIsCheckedUntilWhatWasLostIsBack`, `TestOneOfSeveralSpellingsOfAFileIsPaid` and `TestACopyInAnotherBatchThatOvertakesItsOriginalIsSeen`.
 
 ## Cost
-`cashier` and `funds` may list halts, which a node's status already showed them. A file writes up to 128 more records.
+`cashier` and `funds` may list halts, which a node's status already showed them.

@@ -9,11 +9,7 @@ An independent test of the accounts' turns started two files of deposits togethe
 A run took its batch's turn and its first account's in order, and the other 63 side by side. It held those that it got while it waited for the rest.
 
 ## Fix
-A run that finds one of the 63 taken leaves all of its turns, pauses for up to a second, and begins again under a new name. Once its 15 s are spent it waits as before, so that its refusal names the other run. To take all 64 in order would cost every such file two round trips for each.
+At first, a run that found one of the 63 taken left all of its turns and began again. [The accounts' rotas have since gone](../turns-of-files.md#one-rota-for-all-deposits), and that with them: a file of deposits takes two turns, in one order.
 
 ## Test
-`TestARunThatFindsALaterAccountTakenLetsGoOfTheOthers` has a rival take one turn during the run's check.
-`TestFilesThatShareSomeAccountsAreBothPaid` races two files. Without latency they seldom meet, and it once passed with the fix taken out.
-
-## Cost
-A file that gives way is checked again.
+`TestFilesThatShareSomeAccountsAreBothPaid`.

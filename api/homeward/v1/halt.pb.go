@@ -281,7 +281,9 @@ type ListHaltsResponse struct {
 	// Oldest first.
 	Halts []*Halt `protobuf:"bytes,1,rep,name=halts,proto3" json:"halts,omitempty"`
 	// The shards that could not be asked. They may have other halts.
-	Unreachable   []string `protobuf:"bytes,2,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []string `protobuf:"bytes,2,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Some shard still waits for ResumeFunds, after a salvage or a restore.
+	FundsOnHold   bool `protobuf:"varint,3,opt,name=funds_on_hold,json=fundsOnHold,proto3" json:"funds_on_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *ListHaltsResponse) GetUnreachable() []string {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *ListHaltsResponse) GetFundsOnHold() bool {
+	if x != nil {
+		return x.FundsOnHold
+	}
+	return false
 }
 
 // Halt is a halt that is in force.
@@ -527,10 +536,11 @@ const file_homeward_v1_halt_proto_rawDesc = "" +
 	"\x0eResumeResponse\x12\x1c\n" +
 	"\tundecided\x18\x01 \x03(\tR\tundecided\x12\x18\n" +
 	"\aresumed\x18\x02 \x03(\tR\aresumed\"\x12\n" +
-	"\x10ListHaltsRequest\"^\n" +
+	"\x10ListHaltsRequest\"\x82\x01\n" +
 	"\x11ListHaltsResponse\x12'\n" +
 	"\x05halts\x18\x01 \x03(\v2\x11.homeward.v1.HaltR\x05halts\x12 \n" +
-	"\vunreachable\x18\x02 \x03(\tR\vunreachable\"{\n" +
+	"\vunreachable\x18\x02 \x03(\tR\vunreachable\x12\"\n" +
+	"\rfunds_on_hold\x18\x03 \x01(\bR\vfundsOnHold\"{\n" +
 	"\x04Halt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\basked_by\x18\x02 \x01(\tR\aaskedBy\x120\n" +

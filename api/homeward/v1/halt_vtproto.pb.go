@@ -285,6 +285,16 @@ func (m *ListHaltsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FundsOnHold {
+		i--
+		if m.FundsOnHold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Unreachable) > 0 {
 		for iNdEx := len(m.Unreachable) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unreachable[iNdEx])
@@ -569,6 +579,9 @@ func (m *ListHaltsResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FundsOnHold {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1222,6 +1235,26 @@ func (m *ListHaltsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unreachable = append(m.Unreachable, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FundsOnHold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FundsOnHold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -180,7 +180,7 @@ type Rules struct {
 }
 
 // View is a market or an account as one replica sees it, with one page of its records. The answer to a
-// List has only Markets and Halts.
+// List has only Markets and Halts, and Halted if the shard's funds wait for the end of a loss.
 type View struct {
 	Status   Status
 	Halted   bool  // It would be open, but for a halt.

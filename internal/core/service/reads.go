@@ -47,7 +47,7 @@ func (c *calls) startRead(q *queued) {
 	case req.Op == schema.List:
 		reading := c.host.reading()
 		reading.Markets = c.ledger.List(req.From, int(req.Limit))
-		reading.Halts = c.ledger.Halts()
+		reading.Halts, reading.Halted = c.ledger.Halts(), c.ledger.Funds.Reconciling() || c.ledger.Funds.OnHold()
 		reading.Authoritative = true
 		c.reply(q.Ticket, call.Answer{Reading: reading})
 	case req.Book() == "":

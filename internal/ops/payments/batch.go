@@ -43,6 +43,13 @@ func NewBatch(name string, keys iter.Seq[client.Key]) *Batch {
 	return &Batch{market: schema.DepositsRota + "-" + digestOf(strings.ToLower(strings.Join(strings.Fields(name), " "))), keys: keys}
 }
 
+// ResentBatch is that of every file which is sent again after the loss that began a generation.
+func ResentBatch(generation string, keys iter.Seq[client.Key]) *Batch {
+	return NewBatch("books resend in generation "+generation, keys)
+}
+
+func (b *Batch) rota() string { return b.market + "-turn" }
+
 // leftOut reports whether another file of the batch listed a payment of money, and this one does not.
 func (b *Batch) leftOut(p Payment) bool {
 	return len(b.unlisted) > 0 && p.Amount > 0 && b.unlisted[fingerprintOf(p.Key)]

@@ -4,16 +4,11 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
-
-// sampledAccounts bounds the accounts whose turns one run takes. A turn for each would treble a file's writes,
-// and one turn for all would soon need a store. A file and its copies have the same accounts, and so the same sample.
-const sampledAccounts = 64
 
 // Claim says what a run does, and where another run could pay the same money.
 type Claim struct {
@@ -22,8 +17,8 @@ type Claim struct {
 	// EndsHalt is for the one command that need not wait for a loss's halt to end.
 	EndsHalt bool
 
-	accounts map[string]bool // By their digests.
-	digest   [10]byte
+	values bool // It pays into an account under a name that is not text.
+	digest [10]byte
 }
 
 // Add takes one line of the file, or anything else that tells the run from another. The order does not count.
@@ -34,12 +29,7 @@ func (c *Claim) Add(fields ...any) {
 
 // Cover takes a line whose twin another batch or command could be paying.
 func (c *Claim) Cover(p Payment) {
-	if c.accounts == nil {
-		c.accounts = map[string]bool{}
-	}
-	if p.Market == "" && p.mayHaveTwin() {
-		c.accounts[digestOf(p.Account)] = true
-	}
+	c.values = c.values || p.Market == "" && p.mayHaveTwin()
 }
 
 func digestOf(name string) string {
@@ -47,17 +37,17 @@ func digestOf(name string) string {
 	return fmt.Sprintf("%x", sum[:12])
 }
 
-// rotas returns the batch's first, and the rest in an order that all runs share.
+// rotas returns them in the order in which every release takes them.
 func (c *Claim) rotas() (all []*rota) {
+	if c.values {
+		all = append(all, &rota{name: schema.DepositsRota})
+	}
 	if c.Batch != nil {
-		all = append(all, &rota{name: c.Batch.market + "-turn"})
+		all = append(all, &rota{name: c.Batch.rota()})
 	}
 	for _, market := range slices.Compact(slices.Sorted(slices.Values(c.Markets))) {
 		home, _, _ := strings.Cut(market, ".")
 		all = append(all, &rota{name: home + ".files-of-" + digestOf(market)})
-	}
-	for _, account := range slices.Sorted(maps.Keys(c.accounts))[:min(len(c.accounts), sampledAccounts)] {
-		all = append(all, &rota{name: schema.DepositsRota + "-to-" + account})
 	}
 	return all
 }

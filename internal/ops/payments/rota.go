@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // rota says whose turn it is. The ledger keeps it as the records of a market that is never created: each is a resolve of a payout,
@@ -113,15 +115,19 @@ func (r *rota) read(ctx context.Context, c *client.Client) error {
 	}
 	var marks []mark // The newest first.
 	var start uint64
-	for record, err := range c.RecordsBackward(ctx, r.name, head.Position) {
-		if err != nil {
-			return err
-		} else if record.Position <= start {
-			break
+	// Pages begin small and stop at the start, since any older record may need a store.
+	for end, size := head.Position, uint64(1); end > start; size = min(2*size, schema.MaxPage) {
+		limit := min(size, end-start)
+		end -= limit
+		page, err := c.ReadMarket(ctx, client.Read{Market: r.name, After: end, Limit: uint32(limit), AllKinds: true})
+		if err != nil || len(page.Records) != int(limit) {
+			return cmp.Or(err, fmt.Errorf("%s was longer just now: run this again", r.name))
 		}
-		if m, ok := markOf(record); ok {
-			marks = append(marks, m)
-			start = max(start, min(m.freeAt, m.position-1))
+		for _, record := range slices.Backward(page.Records) {
+			if m, ok := markOf(record); ok && m.position > start {
+				marks = append(marks, m)
+				start = max(start, min(m.freeAt, m.position-1))
+			}
 		}
 	}
 	r.holder, r.length = holder{freeAt: start}, head.Position

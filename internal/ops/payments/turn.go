@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -84,21 +83,17 @@ func (t *Turn) begin(ctx context.Context, claim Claim, check func() error) error
 	if t.generation = status.GetGeneration(); err != nil || t.generation == nil {
 		return cmp.Or(err, fmt.Errorf("%s has no ledger yet: see homeward status", status.GetNode()))
 	}
-	if !claim.EndsHalt {
-		if err := t.awaitEndOfLoss(ctx); err != nil {
+	for until := time.Now().Add(t.Wait); t.generation.Halt != "" && !claim.EndsHalt; time.Sleep(pollInterval) {
+		if lacks, err := t.mayLackPayments(ctx, status, claim); err != nil {
 			return err
-		}
-	}
-	for until := time.Now().Add(t.Wait); ; {
-		t.run = strings.ToLower(rand.Text()[:12]) + suffixOf(t.generation) // A mark can be written only once.
-		if err = t.checkAndTake(ctx, check, time.Now().Before(until)); !errors.Is(err, errContended) {
+		} else if !lacks {
 			break
-		} else if err := t.end(ctx, left); err != nil {
-			return err
+		} else if time.Now().After(until) {
+			return errors.New("the ledger is halted after a loss, or its funds are on hold, so it may lack payments that this would repeat: have an admin run homeward books resend to its end")
 		}
-		time.Sleep(mathrand.N(5 * pollInterval))
 	}
-	if err != nil || claim.Batch == nil {
+	t.run = strings.ToLower(rand.Text()[:12]) + suffixOf(t.generation)
+	if err := t.checkAndTake(ctx, check); err != nil || claim.Batch == nil {
 		return err
 	}
 	return claim.Batch.record(ctx, t.client)
@@ -111,47 +106,50 @@ func (t *Turn) hasStopped(run string) bool {
 	return slices.Contains(t.Stopped, run) || slices.ContainsFunc(t.generation.Earlier, func(g *pb.Generation) bool { return strings.HasSuffix(run, suffixOf(g)) })
 }
 
-// awaitEndOfLoss comes before the check, which would miss whatever is still to be put back, and before the turn, which books resend needs.
-func (t *Turn) awaitEndOfLoss(ctx context.Context) error {
-	for until := time.Now().Add(t.Wait); t.generation.Halt != ""; time.Sleep(pollInterval) {
-		halts, _, err := t.client.ListHalts(ctx) // Any shard will do, since books resend has its turns before it ends the halt in one.
-		if err != nil || !slices.ContainsFunc(halts, func(h *client.Halt) bool { return h.Id == t.generation.Halt }) {
-			return err
-		} else if time.Now().After(until) {
-			return errors.New("the ledger is halted after a loss, and may lack payments that this would repeat: have an admin run homeward books resend first")
-		}
+// mayLackPayments comes before the check, which would miss whatever is still to be put back, and before the turn, which books resend needs.
+//
+// That command ends the halt half-way, so only the end of the hold shows that it has finished. A ledger of plain accounts
+// may do without it, and then stays on hold for good. So payouts wait for the hold only once the command has asked for its turn.
+func (t *Turn) mayLackPayments(ctx context.Context, status *client.Status, claim Claim) (bool, error) {
+	now, err := t.client.ReadHalts(ctx)
+	if err != nil {
+		return false, err
 	}
-	return nil
+	halted := slices.ContainsFunc(now.Halts, func(h *client.Halt) bool { return h.Id == t.generation.Halt })
+	if noneAnswered := len(now.Unreachable) == 2*int(status.ShardsPerHome); halted || noneAnswered {
+		return true, nil
+	} else if deposits := claim.Batch != nil; deposits || !now.FundsOnHold {
+		return now.FundsOnHold, nil
+	}
+	_, err = t.client.ReadMarket(ctx, client.Read{Market: ResentBatch(t.generation.Id, nil).rota()})
+	if errors.Is(err, client.ErrNotFound) {
+		return false, nil
+	}
+	return true, err
 }
 
-var errContended = errors.New("another file has taken one of the turns that this one needs")
-
 // checkAndTake checks first, so that a run which is refused, or is killed during its check, holds up no other file.
-// If it mayGiveWay, it returns errContended rather than wait for a turn out of order: its rival may be waiting for one that it holds.
-func (t *Turn) checkAndTake(ctx context.Context, check func() error, mayGiveWay bool) error {
+func (t *Turn) checkAndTake(ctx context.Context, check func() error) error {
 	if err := eachRota(ctx, t.rotas, t.await); err != nil {
 		return err
 	} else if err := check(); err != nil {
 		return err
 	}
 	var othersWrote atomic.Bool
-	second := min(2, len(t.rotas))
 	take := func(ctx context.Context, r *rota) error {
-		checkedAt, await := r.length, t.await
-		if mayGiveWay && !slices.Contains(t.rotas[:second], r) {
-			await = t.giveWay
-		}
+		checkedAt := r.length
 		for r.asked = true; !slices.Contains(r.runs, t.run); {
 			if err := r.write(ctx, t.client, asked, t.file, t.run); err != nil {
 				return err
-			} else if err := await(ctx, r); err != nil {
+			} else if err := t.await(ctx, r); err != nil {
 				return err
 			}
 		}
 		othersWrote.CompareAndSwap(false, r.length != checkedAt+1)
 		return nil
 	}
-	// The batch's and the next are taken alone. Otherwise a file and its copy could each get some, and both be refused.
+	// The first two are taken alone, or two runs could each get some, and both be refused. Only books resend has more, and its runs share a batch.
+	second := min(2, len(t.rotas))
 	for _, some := range [][]*rota{t.rotas[:1], t.rotas[1:second], t.rotas[second:]} {
 		if err := eachRota(ctx, some, take); err != nil {
 			return err
@@ -161,14 +159,6 @@ func (t *Turn) checkAndTake(ctx context.Context, check func() error, mayGiveWay 
 		return check()
 	}
 	return nil
-}
-
-// giveWay is await for a run that must not wait.
-func (t *Turn) giveWay(ctx context.Context, r *rota) error {
-	if err := r.read(ctx, t.client); err != nil || r.admits(t.file) {
-		return err
-	}
-	return errContended
 }
 
 // await returns once it has read that it is no other file's turn.

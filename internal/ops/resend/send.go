@@ -40,7 +40,7 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	s := &sender{File: f, client: c, loss: status.GetGeneration().GetId(), onHold: everyShardOnHold, faults: map[int]error{}, leftOut: map[int]error{}}
-	s.batch = payments.NewBatch("books resend in generation "+s.loss, maps.Keys(f.lines))
+	s.batch = payments.ResentBatch(s.loss, maps.Keys(f.lines))
 	check := func() error {
 		return s.do(ctx, s.checkVoids, s.checkHold, s.findLookalikes, s.checkMarkets)
 	}

@@ -215,6 +215,7 @@ func (s marketService) ListHalts(ctx context.Context, _ *connect.Request[pb.List
 			response.Unreachable = append(response.Unreachable, id.String())
 			continue
 		}
+		response.FundsOnHold = response.FundsOnHold || answers[i].Reading.Halted
 		for _, inForce := range answers[i].Reading.Halts {
 			since := convert.EncodeTime(inForce.Since)
 			halt := halts[inForce.ID]

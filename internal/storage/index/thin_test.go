@@ -221,6 +221,22 @@ func TestWhatIsNewNeedsNoVolume(t *testing.T) {
 	}
 }
 
+func TestANewMarkOnTheRotaOfDepositsNeedsNoVolume(t *testing.T) {
+	mark := func(n int) schema.Request {
+		return schema.Request{Op: schema.Resolve, Key: schema.Key{Tagged: schema.KindPayout, Market: schema.DepositsRota, Account: "homeward", RequestID: fmt.Sprint(n)}}
+	}
+	o := newThinOwner(t, nil)
+	first := o.send(mark(1))
+	o.down = allEntries
+	for n := 2; n < 5; n++ {
+		o.age()
+		if next := o.send(mark(n)); next.Position != uint64(n) {
+			t.Errorf("mark %d got %+v", n, next)
+		}
+	}
+	o.retry(mark(1), first)
+}
+
 func TestAFailedReadNeverMeansAbsent(t *testing.T) {
 	for _, bets := range []int{1, 60} { // Only the larger market keeps its row.
 		o := newThinOwner(t, nil)

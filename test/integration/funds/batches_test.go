@@ -134,24 +134,29 @@ func TestACopyInAnotherBatchThatOvertakesItsOriginalIsSeen(t *testing.T) {
 }
 
 func TestAFewLinesOfACopyInAnotherBatchThatOvertakeALongFileAreSeen(t *testing.T) {
-	known := knownissue.Open(t, "a-long-file-takes-few-accounts-turns")
 	b := open(t, oneOfEach)
 	all := customers(200)
-	last := slices.MaxFunc(all, func(x, y string) int {
-		sumX, sumY := sha256.Sum256([]byte(x)), sha256.Sum256([]byte(y))
-		return bytes.Compare(sumX[:], sumY[:])
-	})
-	overtake := sync.OnceFunc(func() { harness.Must(t, b.depositIn("saved", "7", quietly, last)) })
-	if b.depositIn("original", "#007", func(payments.Progress) { overtake() }, all...) == nil {
-		paid := b.account(last).Balance
-		known.Miss(paid == 200, "%d was paid, of the 100 that is owed", paid)
+	for i, way := range []string{"deposits", "resent deposits"} {
+		// It is the last that a sample by hashes would take.
+		last := slices.MaxFunc(all, func(x, y string) int {
+			sumX, sumY := sha256.Sum256([]byte(x)), sha256.Sum256([]byte(y))
+			return bytes.Compare(sumX[:], sumY[:])
+		})
+		id := fmt.Sprint(7 + i)
+		overtake := sync.OnceFunc(func() {
+			harness.Must(t, b.pay(t.Context(), way, "saved", []line{{last, id, 100}}, 100, payments.Queueing{}, quietly))
+		})
+		if err := b.depositIn("original"+id, "#00"+id, func(payments.Progress) { overtake() }, all...); !strings.Contains(fmt.Sprint(err), "give --others 100") {
+			t.Errorf("%s: the original ended with %v", way, err)
+		}
+		b.awaitBalance(last, int64(100+100*i))
 	}
 }
 
 func TestAJoinedFilePaysOnceUnderItsOwnSum(t *testing.T) {
 	known := knownissue.Limit(t, "a-file-is-vouched-for-wrongly")
 	b := open(t, oneOfEach)
-	if b.payer("deposits", "north.ana")(t.Context(), []string{"crad-1", "card-1"}, payments.Queueing{}, quietly) == nil {
+	if b.payer("deposits", "north.ana")(t.Context(), []string{"RM100", "100"}, payments.Queueing{}, quietly) == nil {
 		paid := b.account("north.ana").Balance
 		known.Miss(paid == 200, "%d was paid, of the 100 that is owed", paid)
 	}

@@ -29,7 +29,9 @@ func (b *bank) loss() string {
 }
 
 // salvageWithoutNorth loses all that was answered since south-1 was killed, and waits for the shards to reconcile.
-func (b *bank) salvageWithoutNorth() {
+func (b *bank) salvageWithoutNorth() { b.salvageUntil("Funds are on hold") }
+
+func (b *bank) salvageUntil(statusSays string) {
 	b.Fault("wipe", "north-1")
 	b.Fault("wipe", "witness")
 	b.Fault("start", "south-1")
@@ -44,7 +46,7 @@ func (b *bank) salvageWithoutNorth() {
 	b.command(succeeds, "salvage --without north-1 --yes")
 	b.Reload()
 	b.sdk = b.Client()
-	awaitStatus("Funds are on hold")
+	awaitStatus(statusSays)
 }
 
 // One shard loses a close, a payout, a withdrawal and a freeze. Another keeps a bet that the payout had paid for, so the account is in debt.

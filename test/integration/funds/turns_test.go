@@ -1,6 +1,7 @@
 package funds
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -45,7 +47,7 @@ func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 	}
 	feed.AllKinds = true
 	harness.Must(t, read())
-	if got := fmt.Sprint(records); got != "map[north.files-of-deposits-BATCH:1 north.files-of-deposits-BATCH-turn:2 north.files-of-deposits-to-BATCH:2 north.m:2]" {
+	if got := fmt.Sprint(records); got != "map[north.files-of-deposits:2 north.files-of-deposits-BATCH:1 north.files-of-deposits-BATCH-turn:2 north.m:2]" {
 		t.Errorf("the reader got %s", got)
 	}
 }
@@ -252,7 +254,9 @@ func TestNoCommandCallsAReversedPayoutAccepted(t *testing.T) {
 	}
 }
 
-func TestAFileOfDepositsToNewAccountsNeedsNoStore(t *testing.T) {
+// depositWithoutStores pays a file with a number for an id, and waits until that has been evicted.
+// It gives outage the function that takes the stores away, and then runs another such file, for a new account.
+func depositWithoutStores(t *testing.T, patience time.Duration, outage func(b *bank, begin func())) error {
 	if testing.Short() {
 		t.Skip("it waits for volumes to be evicted")
 	}
@@ -261,10 +265,7 @@ func TestAFileOfDepositsToNewAccountsNeedsNoStore(t *testing.T) {
 		Nodes: 1, Copies: 1, Shards: 1, VolumeBytes: "4KiB", KeepLocal: "1s",
 		Archive: fmt.Sprintf("north=file://%s/north,south=file://%[1]s/south", stores),
 	})
-	deposit := func(account string) {
-		b.command(succeeds, "account deposit --batch "+account+" --file "+b.file(account+";880001;500\n"))
-	}
-	deposit("north.ana")
+	harness.Must(t, b.depositIn("first", "880001", quietly, "north.ana"))
 	harness.Await(t, "the first file's volumes to be evicted", func() error {
 		for range 20 {
 			b.accept(client.Deposit{Account: "north.filler", RequestID: client.NewRequestID(), Amount: 10})
@@ -272,10 +273,28 @@ func TestAFileOfDepositsToNewAccountsNeedsNoStore(t *testing.T) {
 		stubs, _ := filepath.Glob(filepath.Join(b.Dir, "*-1", "data", "shard-volumes", "north-0", "*.stub"))
 		return harness.Expect(len(stubs) >= 6, "there are %d stubs", len(stubs))
 	})
-	harness.Must(t, os.Rename(stores, stores+"-away"))
+	outage(b, sync.OnceFunc(func() { harness.Must(t, os.Rename(stores, stores+"-away")) }))
 	for _, node := range []string{"north-1", "south-1"} { // So that nothing is left in their caches.
 		b.Fault("kill", node)
 		b.Fault("start", node)
 	}
-	deposit("north.bo")
+	b.accept(client.Deposit{Account: "north.single", RequestID: "880003", Amount: 100})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	return b.pay(ctx, "deposits", "last", []line{{"north.bo", "880004", 100}}, 100, payments.Queueing{}, quietly)
+}
+
+// The stores go during the check of the file between, so that its marks cannot have been evicted.
+func TestAFileOfDepositsNeedsNoStoreForTheTurnsBeforeTheLast(t *testing.T) {
+	harness.Must(t, depositWithoutStores(t, time.Hour, func(b *bank, begin func()) {
+		harness.Must(t, b.depositIn("between", "880002", func(payments.Progress) { begin() }, "north.cy"))
+	}))
+}
+
+func TestAFileOfDepositsToNewAccountsNeedsNoStore(t *testing.T) {
+	err := depositWithoutStores(t, 30*time.Second, func(_ *bank, begin func()) { begin() })
+	known := knownissue.Open(t, "a-file-of-deposits-needs-a-store")
+	if err != nil {
+		known.Miss(strings.Contains(err.Error(), "nothing was sent") && strings.Contains(err.Error(), "archive"), "the file ended with %v", err)
+	}
 }

@@ -1,26 +1,19 @@
 package funds
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/books"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
-
-func rotaOfDepositsTo(account string) string {
-	sum := sha256.Sum256([]byte(account))
-	return fmt.Sprintf("%s-to-%x", schema.DepositsRota, sum[:12])
-}
 
 // markAsRival writes what another file's run does to take a turn ("ask") or to give it up ("left").
 func (b *bank) markAsRival(rota, step string) {
@@ -28,87 +21,101 @@ func (b *bank) markAsRival(rota, step string) {
 	b.want("ABORTED", client.Resolve{Market: rota, Account: "homeward", RequestID: step + ":file:rival:0", Kind: client.KindPayout})
 }
 
-// The rival comes between the run's first look and its asking, which two files that start together do only by chance.
-func TestARunThatFindsALaterAccountTakenLetsGoOfTheOthers(t *testing.T) {
-	b := open(t, oneOfEach)
-	accounts := customers(3)
-	slices.SortFunc(accounts, func(x, y string) int { return strings.Compare(rotaOfDepositsTo(x), rotaOfDepositsTo(y)) })
-	free, taken := accounts[:2], accounts[2]
-	deposit := func(id string, to []string, wait time.Duration, report func(payments.Progress)) error {
-		var lines []line
-		for _, account := range to {
-			lines = append(lines, line{account, id, 100})
-		}
-		return b.pay(t.Context(), "deposits", "batch-"+id, lines, 100*int64(len(lines)), payments.Queueing{Wait: wait}, report)
-	}
-
-	checking, overtaken, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	letRivalIn := sync.OnceFunc(func() {
-		close(checking)
-		select {
-		case <-overtaken:
-		case <-t.Context().Done():
-		}
-	})
-	go func() { ended <- deposit("7", accounts, time.Hour, func(payments.Progress) { letRivalIn() }) }()
-	select {
-	case <-checking:
-	case err := <-ended:
-		t.Fatalf("the run ended with %v before its check", err)
-	}
-	b.markAsRival(rotaOfDepositsTo(taken), "ask")
-	close(overtaken)
-	for _, account := range free {
-		harness.Await(t, "the run to ask for the turn of "+account, func() error {
-			_, err := b.sdk.ReadMarket(t.Context(), client.Read{Market: rotaOfDepositsTo(account)})
-			return err
-		})
-	}
-
-	harness.Must(t, deposit("9", free, time.Minute, quietly))
-	for _, account := range free {
-		b.awaitBalance(account, 100)
-	}
-	b.markAsRival(rotaOfDepositsTo(taken), "left")
-	harness.Must(t, <-ended)
-	for i, owed := range []int64{200, 200, 100} {
-		b.awaitBalance(accounts[i], owed)
-	}
-}
-
 // The rival does what the command of 88e2db18 does after its check: it takes the one turn of all deposits, and pays.
 func TestAFileOfDepositsWaitsForAnOlderCommandInAnotherBatch(t *testing.T) {
-	known := knownissue.Open(t, "old-and-new-commands-share-no-turn")
 	b := open(t, oneOfEach)
 	b.markAsRival(schema.DepositsRota, "ask")
-	if err := b.depositIn("saved", "7", quietly, "north.ana"); err != nil {
-		wantHeldUp(t, err)
-		return
-	}
+	wantHeldUp(t, b.depositIn("saved", "7", quietly, "north.ana"))
+	harness.Must(t, b.depositIn("text", "card-7", quietly, "north.bo"))
 	b.accept(client.Deposit{Account: "north.ana", RequestID: "007", Amount: 100})
-	paid := b.account("north.ana").Balance
-	known.Miss(paid == 200, "%d was paid, of the 100 that is owed", paid)
+	b.markAsRival(schema.DepositsRota, "left")
+	if err := b.depositIn("saved", "7", quietly, "north.ana"); !strings.Contains(fmt.Sprint(err), "give --others 100") {
+		t.Errorf("the copy ended with %v", err)
+	}
+	b.awaitBalance("north.ana", 100)
 }
 
-// A file that was waiting for the halt to end would be checked at the same point as this one.
+// A replay of the turns is read in pages, which must reach back to the holder's mark.
+func TestATurnIsSeenBehindManyOtherRecords(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.markAsRival(schema.DepositsRota, "ask")
+	for n := range 20 {
+		b.want("ABORTED", client.Resolve{Market: schema.DepositsRota, Account: "homeward", RequestID: fmt.Sprintf("ask:other:r%d:0", n), Kind: client.KindPayout})
+		b.want("UNKNOWN_MARKET", bet(schema.DepositsRota, "homeward", fmt.Sprint("b", n), 1))
+		if runs := wantHeldUp(t, b.depositIn("may", "7", quietly, "north.ana")); runs != "rival" {
+			t.Fatalf("the turn is that of %s", runs)
+		}
+	}
+}
+
+func wantLossAwaited(t *testing.T, err error) {
+	t.Helper()
+	if !strings.Contains(fmt.Sprint(err), "run homeward books resend to its end") {
+		t.Errorf("the file ended with %v, and should have waited for what was lost", err)
+	}
+}
+
+// salvageAndReconcile is for a ledger that may have only plain accounts, whose status says nothing of a hold.
+func (b *bank) salvageAndReconcile() {
+	b.salvageUntil("Betting is halted")
+	harness.Await(b.t, "every shard to be on hold", func() error {
+		report, err := books.Check(b.t.Context(), b.sdk, nil)
+		return cmp.Or(err, harness.Expect(err == nil && report.EveryShardOnHold(), "some are not"))
+	})
+}
+
 func TestNoFileIsPaidBetweenAResendThatFailedAndItsNextRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a salvage")
 	}
-	known := knownissue.Open(t, "a-file-pays-once-a-resend-has-failed")
-	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
-	b.stake("north.a")
-	b.beginLosing()
-	b.accept(client.Payout{Market: "north.a", Account: "north.a", RequestID: "win-1", Amount: 400})
-	b.salvageWithoutNorth()
-	b.awaitBalance("north.a", 0)
+	for _, account := range []string{"north.a", "plain"} {
+		t.Run(account, func(t *testing.T) {
+			b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+			if client.Funded(account) {
+				b.accept(client.Deposit{Account: account, RequestID: "card", Amount: 2000})
+			}
+			for _, market := range []string{"north.listed", "north.forgotten"} {
+				b.create(market)
+				b.accept(bet(market, account, "b", 1000))
+			}
+			b.beginLosing()
+			lost := func(market string) string { return fmt.Sprintf("payout,%s,%s,win-1,400,\n", market, account) }
+			correct := func(market string, q payments.Queueing) error {
+				return b.pay(t.Context(), "payouts", market, []line{{account, "right-1", 450}}, 450, q, quietly)
+			}
+			b.accept(client.Payout{Market: "north.listed", Account: account, RequestID: "win-1", Amount: 400})
+			b.salvageAndReconcile()
 
-	const lost = withReversals + "payout,north.a,north.a,win-1,400,\n"
-	b.command(fails, b.resend(lost+"reversal,north.a,north.a,undo,,mistyped\n"), "line 3")
-	err := b.pay(t.Context(), "payouts", "north.a", []line{{"north.a", "right-1", 450}}, 450, payments.Queueing{}, quietly)
-	b.command(succeeds, b.resend(lost))
-	if err == nil {
-		paid := b.account("north.a").Balance
-		known.Miss(paid == 850, "%d was paid, by a file of 400 and its correction of 450", paid)
+			waited := make(chan error, 1)
+			go func() { waited <- correct("north.listed", payments.Queueing{Wait: 5 * time.Minute}) }()
+			b.command(fails, b.resend(withReversals+lost("north.listed")+"reversal,north.listed,"+account+",undo,,mistyped\n"), "line 3")
+			wantLossAwaited(t, correct("north.listed", payments.Queueing{}))
+			wantLossAwaited(t, correct("north.forgotten", payments.Queueing{}))
+			b.command(succeeds, b.resend(withReversals+lost("north.listed")+lost("north.forgotten")))
+			for _, err := range []error{<-waited, correct("north.forgotten", payments.Queueing{})} {
+				if !strings.Contains(fmt.Sprint(err), "give --others 400") {
+					t.Errorf("the correction ended with %v", err)
+				}
+			}
+		})
 	}
+}
+
+func TestOnlyDepositsWaitForAHoldWhoseHaltWasEndedByHand(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.create("north.m")
+	b.accept(bet("north.m", "plain", "b", 1000))
+	b.beginLosing()
+	b.salvageAndReconcile()
+	status, err := b.sdk.Status(t.Context())
+	harness.Must(t, err)
+	b.command(succeeds, "market reopen --all --halt "+status.Generation.Halt)
+
+	harness.Must(t, b.pay(t.Context(), "payouts", "north.m", []line{{"plain", "win", 100}}, 100, payments.Queueing{}, quietly))
+	wantLossAwaited(t, b.depositIn("may", "card", quietly, "north.ana"))
+	b.command(succeeds, "books resend --nothing")
+	harness.Must(t, b.depositIn("may", "card", quietly, "north.ana"))
 }
