@@ -61,7 +61,7 @@ func (resumeFunds) key() Key { return Key{} }
 // does all of this. It is safe to repeat, and needs the role admin.
 //
 // loss is the id of the generation that the salvage or the restore began. The error is [ErrInvalid] if there
-// has been another since. It may be empty only if the cluster has had no more than one.
+// has been another since. It may be empty only if the cluster has had no restore, and at most one salvage.
 func (c *Client) ResumeFunds(ctx context.Context, loss string) error {
 	return c.await(ctx, resumeFunds{loss}).Err
 }

@@ -4091,7 +4091,7 @@ definitions:
         type: string
         description: |-
           The id of the generation that the salvage or the restore began. Any but the cluster's present one is invalid_argument.
-          So is none, if the cluster has had more than one loss.
+          So is none, after a restore or a second salvage.
   ResumeFundsResponse:
     type: object
   ResumeRequest:
@@ -4394,8 +4394,8 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/Overdraft'
-        description: The markets whose funded escrows are in debt. They are paged
-          with debts, where each one's name has a Debt that may be empty.
+        description: The markets whose escrows are in debt. They are paged with debts,
+          where each one's name has a Debt that may be empty.
       serial:
         type: string
         format: uint64

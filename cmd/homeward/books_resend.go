@@ -28,12 +28,12 @@ A reversal needs the column payout_request_id, and no amount. A line of the kind
 refused names a bet that was rejected or aborted, so that no retry of it is accepted.
 Take --lines from whatever made the file. A count of the file itself proves nothing.`,
 		Example: `  homeward books resend since-noon.csv --lines 6 --loss 7c1f09aa52e4b3d0
-  homeward books resend --nothing`,
+  homeward books resend --nothing --loss 7c1f09aa52e4b3d0`,
 		Args: wantArgs(0, 1),
 	}
 	target := addClusterFlags(cmd)
 	nothing := cmd.Flags().Bool("nothing", false, "say that no such request was lost")
-	loss := cmd.Flags().String("loss", "", "the generation that the salvage or the restore began (required once there has been more than one)")
+	loss := cmd.Flags().String("loss", "", "the generation that the salvage or the restore began (required, except after a first salvage)")
 	others, queueing := addOthersFlag(cmd), addStoppedFlag(cmd)
 	lines := cmd.Flags().Int("lines", 0, "how many requests the file's maker put in it, without the header (required with a file)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

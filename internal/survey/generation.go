@@ -45,19 +45,24 @@ func (g Generation) losses() []*pb.Generation {
 
 // CheckLoss says why a request that names a loss, or none, may be for another than the newest.
 // An earlier loss's requests are all in the ledger, so nothing else would show that they were the wrong ones.
+//
+// A backup knows nothing of what has been restored from it, so no restore can be taken for the only one.
 func (g Generation) CheckLoss(named string) error {
 	losses := g.losses()
 	switch {
-	case named == g.ID(), named == "" && len(losses) <= 1:
+	case named == g.ID(), named == "" && len(losses) <= 1 && !slices.ContainsFunc(losses, isRestored):
 		return nil
 	case len(losses) == 0:
 		return fmt.Errorf("the loss %.40q is not this cluster's, which has had no salvage or restore", named)
 	}
 	newest := fmt.Sprintf("the newest is the %s at %s: list what that one lost, and the lines of earlier losses too, and name it with --loss %s", lossy[g.GetKind()], clock(g.MadeAt), g.ID())
-	if named == "" {
-		return fmt.Errorf("the cluster has had %d salvages and restores, and %s", len(losses), newest)
+	switch {
+	case named != "":
+		return fmt.Errorf("the loss is not %.40q, since %s", named, newest)
+	case len(losses) == 1:
+		return fmt.Errorf("a backup can be restored more than once, and %s", newest)
 	}
-	return fmt.Errorf("the loss is not %.40q, since %s", named, newest)
+	return fmt.Errorf("the cluster has had %d salvages and restores, and %s", len(losses), newest)
 }
 
 // salvages is losses without the restores.

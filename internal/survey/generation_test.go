@@ -217,15 +217,30 @@ func TestAnEmptyNodeNamesTheOwnerThatNoMemberKnowsOf(t *testing.T) {
 	}
 }
 
-// Neither restore is among the other's ancestors.
-func TestACommandLineFitsOnlyOneRestoreOfABackup(t *testing.T) {
-	known := knownissue.Open(t, "a-second-restore-takes-the-old-file")
-	restored := func(id string) Generation {
-		return Generation{Generation: &pb.Generation{Id: id, Kind: pb.GenerationKind_GENERATION_KIND_RESTORED, Earlier: []*pb.Generation{surveytest.Founded()}}}
+// fitsTwoLosses reports whether a command line that ends one loss's hold ends that of another, which is not among its descendants.
+func fitsTwoLosses(t *testing.T, kind pb.GenerationKind, named string) bool {
+	loss := func(id string) Generation {
+		return Generation{Generation: &pb.Generation{Id: id, Kind: kind, Earlier: []*pb.Generation{surveytest.Founded()}}}
 	}
-	first, second := restored("00000000000000a0"), restored("00000000000000b0")
-	for _, named := range []string{first.ID(), ""} {
-		if first.CheckLoss(named) == nil && second.CheckLoss(named) == nil {
+	first, second := loss("a0"), loss("b0")
+	if err := first.CheckLoss("a0"); err != nil {
+		t.Fatal(err)
+	}
+	return first.CheckLoss(named) == nil && second.CheckLoss(named) == nil
+}
+
+func TestACommandLineFitsOnlyOneRestoreOfABackup(t *testing.T) {
+	for _, named := range []string{"a0", ""} {
+		if fitsTwoLosses(t, pb.GenerationKind_GENERATION_KIND_RESTORED, named) {
+			t.Errorf("--loss %q ends the holds of both", named)
+		}
+	}
+}
+
+func TestACommandLineFitsOnlyOneSalvageOfCopiedDisks(t *testing.T) {
+	known := knownissue.Open(t, "a-salvage-of-copies-takes-the-old-file")
+	for _, named := range []string{"a0", ""} {
+		if fitsTwoLosses(t, pb.GenerationKind_GENERATION_KIND_SALVAGED, named) {
 			known.Miss(named == "", "--loss %q ends the holds of both", named)
 		}
 	}

@@ -9,10 +9,10 @@ A review of the design salvaged twice, and ran the first `books resend` again, a
 Nothing said which loss a file was for. `ResumeFunds` ended the hold of whichever generation was running.
 
 ## Fix
-`ResumeFunds` and each resent request name their loss, and the gateway refuses any but the newest. The command checks `--loss` before it sends anything. The name may be left out while the cluster has had only one loss.
+`ResumeFunds` and each resent request name their loss, and the gateway refuses any but the newest. The command checks `--loss` before it sends anything. The name may be left out if the cluster's only loss is a salvage.
 
 ## Test
 `TestAnEarlierLosssFileEndsNoLaterHold`.
 
 ## Cost
-From the second loss on, the command needs `--loss`. A cluster that is restored twice from one backup has one loss each time, so there [only a run that gives `--loss` is protected](a-second-restore-takes-the-old-file.md). `salvage`, `restore` and `status` all print it.
+From the second loss on, and [after any restore](a-second-restore-takes-the-old-file.md), the command needs `--loss`. `salvage`, `restore` and `status` all print it.

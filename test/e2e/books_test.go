@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
@@ -31,10 +33,7 @@ func TestTheBooksBalanceUnderLoadAndInABackupAndAfterItsRestore(t *testing.T) {
 	succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, "Restored")
 	restored.launch()
 	t.Cleanup(restored.finish)
-	await(t, "the hold on funds to be ended", func() error {
-		out, _ := harness.Homeward(t, "books", "resend", "--nothing", "--dir", restored.options.Dir)
-		return harness.Mentions(out, "money can be staked")
-	})
+	restored.endHold()
 	var atRest books.Report
 	await(t, "the transfers that were open to end", func() error {
 		atRest = balanced(t, "--dir", restored.options.Dir)
@@ -91,4 +90,45 @@ func balanced(t *testing.T, args ...string) (report books.Report) {
 	out := succeeds(t, append([]string{"books", "check", "--json"}, args...), "{")
 	must(t, json.Unmarshal([]byte(out[strings.Index(out, "{"):]), &report))
 	return report
+}
+
+// endHold says that a restore has lost nothing, and returns the arguments that named it.
+func (c *cluster) endHold() (args []string) {
+	sdk, err := client.New(c.rig.Cluster(), client.Options{Patience: harness.Patience})
+	must(c.t, err)
+	defer sdk.Close()
+	await(c.t, "the hold on funds to be ended", func() error {
+		status, err := sdk.Status(c.t.Context())
+		if err != nil {
+			return err
+		}
+		args = []string{"books", "resend", "--nothing", "--loss", status.GetGeneration().GetId()}
+		out, err := harness.Homeward(c.t, append(args, "--dir", c.options.Dir)...)
+		return cmp.Or(harness.Mentions(out, "money can be staked"), err)
+	})
+	return args
+}
+
+// The second cluster knows nothing of the first, whose withdrawals it lacks.
+func TestNoCommandLineEndsTheHoldsOfTwoRestoresOfOneBackup(t *testing.T) {
+	slow(t)
+	old, folder := start(t, rig.Options{}), t.TempDir()
+	old.operate("account deposit north.ana 500 --request-id card")
+	old.operate("backup " + folder)
+	commands := [][]string{{"books", "resend", "--nothing"}}
+	for range 2 {
+		restored := initCluster(t, 2)
+		succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, "--loss")
+		restored.launch()
+		t.Cleanup(restored.finish)
+		for _, args := range commands {
+			await(t, "the shards to reconcile", func() error {
+				out, err := harness.Homeward(t, append(args, "--dir", restored.options.Dir)...)
+				must(t, expect(err != nil, "%v ended the hold", args))
+				return harness.Mentions(out, "nothing was sent", "name it with --loss")
+			})
+		}
+		fails(t, []string{"books", "check", "--dir", restored.options.Dir}, "funds are on hold")
+		commands = append(commands, restored.endHold())
+	}
 }

@@ -563,7 +563,7 @@ func (x *ResendDrawRequest) GetToBeReversed() bool {
 type ResumeFundsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the generation that the salvage or the restore began. Any but the cluster's present one is invalid_argument.
-	// So is none, if the cluster has had more than one loss.
+	// So is none, after a restore or a second salvage.
 	Loss          string `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -47,7 +47,7 @@ type ShardBooks struct {
 	Reconciling bool `protobuf:"varint,11,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
 	// It has reconciled, and accepts no funded bet or withdrawal until AccountService.ResumeFunds.
 	OnHold bool `protobuf:"varint,12,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
-	// The markets whose funded escrows are in debt. They are paged with debts, where each one's name has a Debt that may be empty.
+	// The markets whose escrows are in debt. They are paged with debts, where each one's name has a Debt that may be empty.
 	Overdrafts []*Overdraft `protobuf:"bytes,13,rep,name=overdrafts,proto3" json:"overdrafts,omitempty"`
 	// How many records of money it has, and the number among those of its oldest open transfer, or zero.
 	Serial        uint64 `protobuf:"varint,14,opt,name=serial,proto3" json:"serial,omitempty"`
