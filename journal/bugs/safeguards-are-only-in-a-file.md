@@ -33,4 +33,4 @@ Both settings are in the registry, from protocol 15, and a file only asks for th
 
 ## Cost
 
-To go back to a default, name it. A change takes effect about a second after the last node has restarted, and not while a member is dead. A backup from before protocol 15 has no values, and [one that an older command began](an-older-backup-command-drops-the-safeguards.md) may have none. `restore` then says so, and goes by the new files.
+To go back to a default, name it. A change takes effect about a second after the last node has restarted, and not while a member is dead. A backup from before protocol 15 has no values, and [one that an older command began](an-older-backup-command-drops-the-safeguards.md) may lack `plain_accounts`. `restore` then says so, and goes by the new files.

@@ -59,29 +59,39 @@ func restoredWithNoSettings(t *testing.T, folder, says string) *cluster {
 	restored.options.PlainAccounts = ""
 	restored.launch()
 	t.Cleanup(restored.finish)
-	await(t, "the hold on funds to be ended", func() error {
-		_, err := harness.Homeward(t, "books", "resend", "--nothing", "--dir", restored.options.Dir)
-		return err
-	})
+	restored.endHold()
 	return restored
 }
 
-// The manifest is left as 88e2db18 writes it, when that has begun the folder.
-func TestAFolderThatAnOlderCommandBeganKeepsTheSafeguards(t *testing.T) {
-	known := knownissue.Open(t, "an-older-backup-command-drops-the-safeguards")
-	c, folder := start(t, rig.Options{CoolingOff: "168h"}), t.TempDir()
+// olderBackupOf leaves the manifest as 88e2db18 writes it, when that has begun the folder.
+func olderBackupOf(c *cluster) (folder string) {
 	c.operate("market create north.safe")
+	c.operate("account deposit north.ana 100 --request-id card")
 	c.operate("account limit north.ana deposit day 100")
+	folder = c.t.TempDir()
 	c.operate("backup " + folder)
 	manifest := filepath.Join(folder, "manifest.json")
 	text, err := os.ReadFile(manifest)
-	must(t, err)
+	must(c.t, err)
 	text = regexp.MustCompile(`,\s+("Safeguards": \{[^}]*\}|"checksum": "\w+")`).ReplaceAll(text, nil)
 	text = fmt.Appendf(nil, "%s,\n  \"checksum\": \"%x\"\n}\n", bytes.TrimSuffix(text, []byte("\n}\n")), sha256.Sum256(text))
-	must(t, os.WriteFile(manifest, text, 0o600))
+	must(c.t, os.WriteFile(manifest, text, 0o600))
+	return folder
+}
 
-	restored := restoredWithNoSettings(t, folder, "lacks the ledger's safeguards")
-	if err := restored.hasSafeguards(168 * time.Hour); err != nil {
-		known.Miss(strings.Contains(err.Error(), "waits for 24h"), "%v", err)
+func TestAFolderThatAnOlderCommandBeganKeepsTheSafeguards(t *testing.T) {
+	c := start(t, rig.Options{CoolingOff: "168h", PlainAccounts: config.PlainAlways})
+	await(t, "the log to have them", func() error { return harness.Mentions(c.operate("actions"), string(registry.SafeguardsSet)) })
+	must(t, restoredWithNoSettings(t, olderBackupOf(c), "Restored").hasSafeguards(168*time.Hour))
+}
+
+func TestAFolderThatAnOlderCommandBeganKeepsPlainAccountsAlone(t *testing.T) {
+	slow(t)
+	known := knownissue.Open(t, "an-older-backup-command-drops-the-safeguards")
+	c := start(t, rig.Options{PlainAccounts: config.PlainAlways})
+	restored := restoredWithNoSettings(t, olderBackupOf(c), "lacks the ledger's safeguards")
+	restored.operate("account deposit north.bo 100 --request-id card")
+	if err := restored.hasSafeguards(24 * time.Hour); err != nil {
+		known.Miss(strings.Contains(err.Error(), "waits for 24h") && strings.Contains(err.Error(), "FUNDED_ONLY"), "%v", err)
 	}
 }

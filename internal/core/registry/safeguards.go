@@ -75,7 +75,13 @@ func (r *Registry) SafeguardsDue(self topology.NodeID, file Safeguards) (_ Chang
 		return Change{Kind: SafeguardsAsked, By: self.String(), Node: Node{ID: self}, Safeguards: asked}, true
 	}
 	agreed := r.agreedSafeguards()
-	return Change{Kind: SafeguardsSet, By: self.String(), Safeguards: agreed}, agreed != r.Safeguards
+	return Change{Kind: SafeguardsSet, By: self.String(), Safeguards: agreed}, agreed != r.Safeguards || r.owesSafeguards()
+}
+
+// owesSafeguards reports whether the log must yet be given a cooling-off that the generation began with. Only its summary
+// has that so far, and a backup command from before protocol 15 drops it there. A restore without one has the default.
+func (r *Registry) owesSafeguards() bool {
+	return !r.SafeguardsLogged && r.Safeguards.Or(defaultSafeguards).CoolingOff != defaultSafeguards.CoolingOff
 }
 
 // hasASay reports whether a node may come to decide a customer's request.
@@ -109,14 +115,14 @@ func (r *Registry) objectToSafeguards(c Change) string {
 	switch {
 	case c.Kind == SafeguardsAsked && !r.Node(c.Node.ID).hasASay():
 		return fmt.Sprintf("%v is no active node of a region", c.Node.ID)
-	case c.Kind == SafeguardsSet && (c.Safeguards == r.Safeguards || c.Safeguards != r.agreedSafeguards()):
+	case c.Kind == SafeguardsSet && (c.Safeguards == r.Safeguards && !r.owesSafeguards() || c.Safeguards != r.agreedSafeguards()):
 		return "the nodes ask for no such change of the safeguards"
 	}
 	return ""
 }
 
 func (r *Registry) setSafeguards(s Safeguards) {
-	r.Safeguards = s
+	r.Safeguards, r.SafeguardsLogged = s, true
 	for i := range r.Nodes {
 		r.Nodes[i].Asks = Safeguards{}
 	}

@@ -91,3 +91,16 @@ func TestANodeGoesByItsFileUntilProtocol15(t *testing.T) {
 		t.Errorf("a change is due: %t, and it goes by %v", due, r.SafeguardsFor(lax))
 	}
 }
+
+func TestEachGenerationLogsOnceACoolingOffThatARestoreWouldNotAssume(t *testing.T) {
+	for first, changes := range map[Safeguards]uint64{defaultSafeguards: 0, lax: 1, week.Or(defaultSafeguards): 1} {
+		r := withSafeguards(first)
+		for range 2 {
+			settled := settle(t, r, map[topology.NodeID]Safeguards{north1: first, south1: {}})
+			if got := settled.Position - r.Position; got != changes || settled.Safeguards != first {
+				t.Errorf("%v became %v, in %d changes", first, settled.Safeguards, got)
+			}
+			r = settled.Successor(Token{})
+		}
+	}
+}
