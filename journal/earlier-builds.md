@@ -32,7 +32,8 @@ Only builds after `88e2db18` that were never released [misjudged a hold](bugs/a-
 | A running export [missed an early edit to its file](bugs/a-running-export-misses-an-early-edit.md) | Start it again, and it says so |
 | `books check` [called a standing reversal undone, or blamed lost stakes for a lost reversal](bugs/books-check-names-the-wrong-cause.md) | Run it again with `--keys`, and compare that with what you paid by hand |
 | [Resent money passed a limit or an exclusion, or overdrew an account](bugs/resent-money-needs-no-loss.md), with no loss | An export's entries with `resent` set lie outside any hold |
-| [An earlier loss's file ended a later hold](bugs/an-old-file-ends-a-new-hold.md) | Only after two losses. Compare the second one's withdrawals and exclusions with your own records |
+| [An earlier loss's file ended a later hold](bugs/an-old-file-ends-a-new-hold.md) | Only after two losses, or [two restores of one backup](bugs/a-second-restore-takes-the-old-file.md). Compare the second one's withdrawals and exclusions with your own records |
+| [Winnings that came back after a loss](bugs/a-resent-payout-counts-in-a-later-period.md) let bets past a loss limit | A statement has a payout during the hold that was first paid in an earlier period, or before the limit |
 | `books resend` [had a paid withdrawal or payout rejected](bugs/resend-has-true-lines-rejected.md), or [refused a corrected payout](bugs/a-rebuilt-payout-blocks-the-one-that-it-corrected.md) | It failed until you took the line out. The ledger lacks that customer's debt |
 | It [ended the hold although a market had paid both sides of a resettling](bugs/a-hold-ends-without-a-reversal.md) | `books check` names an escrow in debt, whose market had closed before the loss |
 | `books check` [took a reversal's debt for lost money](bugs/a-reversals-debt-passes-for-lost-money.md) | You wrote off a debt after a loss, and its statement has a reversal as large |

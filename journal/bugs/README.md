@@ -4,10 +4,9 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
-- [A second restore of one backup takes the first one's file](a-second-restore-takes-the-old-file.md)
+- [A salvage of copied disks takes an earlier salvage's file](a-salvage-of-copies-takes-the-old-file.md)
 - [A loss can take a batch's keys](a-loss-can-take-a-batchs-keys.md)
-- [Winnings that come back after a loss make room in a later period](a-resent-payout-counts-in-a-later-period.md)
-- [A folder that an older `backup` began lacks the safeguards](an-older-backup-command-drops-the-safeguards.md)
+- [A folder that an older `backup` began lacks `plain_accounts`](an-older-backup-command-drops-the-safeguards.md)
 - [A backlog of funded bets is not worked off](a-funded-backlog-is-not-worked-off.md)
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
@@ -155,6 +154,8 @@ These, and all below, are mended.
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [Resent money passed every guard, with no loss](resent-money-needs-no-loss.md)
 - [An earlier loss's file ended a later loss's hold](an-old-file-ends-a-new-hold.md)
+- [A second restore of one backup took the first one's file](a-second-restore-takes-the-old-file.md)
+- [Winnings that came back after a loss made room in a later period](a-resent-payout-counts-in-a-later-period.md)
 - [`books resend` had a withdrawal or a payout that was paid rejected for good](resend-has-true-lines-rejected.md)
 - [The hold ended although a market had paid both sides of a resettling](a-hold-ends-without-a-reversal.md)
 - [A hold misjudged what an earlier loss or an earlier release had left](a-hold-misjudges-an-earlier-loss.md)

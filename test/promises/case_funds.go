@@ -188,7 +188,7 @@ func (c *Case) restoreAnew(source string) {
 // carryOn meets a new generation, which owes every answer from before the safe time. The clients retry what they had sent to the old one.
 func (s *fundsStory) carryOn(began, safe time.Time) {
 	old, horizon := s.load.books, ticks(safe.Sub(s.began))
-	next := &Books{Began: began, Earlier: slices.Concat(old.Earlier, old.Tries), Owed: old.Owed}
+	next := &Books{Began: began, Earlier: slices.Concat(old.Earlier, old.Tries), Owed: old.Owed, Holds: append(slices.Clone(old.Holds), [2]time.Time{began})}
 	var retries []Ask
 	for _, t := range old.Tries {
 		if t.At < horizon && t.Code == success {

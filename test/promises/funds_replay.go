@@ -22,9 +22,10 @@ type Books struct {
 
 	// Of one that began with a salvage or a restore:
 	Began   time.Time
-	Earlier []*Try // those of every generation before it
-	Owed    []*Try // the answers among those that it must have kept
-	Resent  bool   // books resend has succeeded
+	Earlier []*Try         // those of every generation before it
+	Owed    []*Try         // the answers among those that it must have kept
+	Resent  bool           // books resend has succeeded
+	Holds   [][2]time.Time // spans outside which no funds were on hold. The last has no end until then
 
 	// The ledger at rest. Each reading has all of its entries or records.
 	Accounts map[string]*pb.ReadAccountResponse

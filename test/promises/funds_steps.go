@@ -108,9 +108,15 @@ var notYet = regexp.MustCompile(`is in doubt|unavailable|resource_exhausted|dead
 // resend repeats the command only if it says that it cannot tell yet. Any other refusal counts, and so does a crash.
 func (s *fundsStory) resend(what string) {
 	var out string
+	status := new(pb.GetStatusResponse)
+	within(mendLimit, func() bool { // An emptied node has yet to hear of the generation.
+		return s.load.ask(s.load.cluster.anyIn(1), "ClusterService/GetStatus", new(pb.GetStatusRequest), status) == success && status.GetGeneration().GetId() != ""
+	})
 	within(mendLimit, func() (ok bool) {
-		out, ok = s.try("books resend " + what)
-		s.load.books.Resent = ok
+		out, ok = s.try("books resend " + what + " --loss " + status.GetGeneration().GetId())
+		if s.load.books.Resent = ok; ok {
+			s.load.books.Holds[len(s.load.books.Holds)-1][1] = time.Now()
+		}
 		return ok || !notYet.MatchString(lastLines(out, 2)) // Earlier lines name the nodes that it left.
 	})
 	if !s.expect("the-steps-restore-accounts", s.load.books.Resent, "%s", lastLines(out, 6)) {

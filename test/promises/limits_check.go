@@ -44,9 +44,17 @@ type limitCount struct {
 	amount   *int64 // nil once it is lifted
 	pending  *pb.LimitChange
 	ends     time.Time
+	began    time.Time
 	since    uint64 // the position from which it has counted
 	used     int64
 	refunded int64 // of that, and refunded later
+	// A count that began during a hold leaves out its payouts and reversals, and no client sees just when a hold ends.
+	won, reversed int64 // what used has of those that may have come before the end
+}
+
+// duringOneHold says whether funds may have been on hold at both of two times.
+func (c *booksChecker) duringOneHold(first, second time.Time) bool {
+	return slices.ContainsFunc(c.Holds, func(h [2]time.Time) bool { return !first.Before(h[0]) && (h[1].IsZero() || !second.After(h[1])) })
 }
 
 type counts map[limitName]limitCount
@@ -70,14 +78,18 @@ func (c *booksChecker) replayLimits(before counts, e *pb.Entry, s standing) (aft
 	overForGood := false
 	for name, l := range after {
 		if !at.Before(l.ends) {
-			l.ends, l.since, l.used, l.refunded = endOf(name.period, at), e.Position, 0, 0
+			l = limitCount{amount: l.amount, pending: l.pending, began: at, ends: endOf(name.period, at), since: e.Position}
 		}
 		if l.pending != nil && !at.Before(l.pending.AppliesAt.AsTime()) {
 			l.amount, l.pending = l.pending.Amount, nil
 		}
 		if bounds(name.kind, e.Kind) && l.amount != nil && !exempt {
-			over = over || l.used+e.Amount > *l.amount || *l.amount == 0
-			overForGood = overForGood || l.used-l.refunded+e.Amount > *l.amount || *l.amount == 0
+			used := l.used + l.won
+			if uint8(e.Outcome) == accepted {
+				used = l.used - l.reversed
+			}
+			over = over || used+e.Amount > *l.amount || *l.amount == 0
+			overForGood = overForGood || used-l.refunded+e.Amount > *l.amount || *l.amount == 0
 		}
 		switch {
 		case uint8(e.Outcome) != accepted:
@@ -94,6 +106,9 @@ func (c *booksChecker) replayLimits(before counts, e *pb.Entry, s standing) (aft
 		case c.releasesADebitBefore(e, l.since), c.undoesAReleaseOfADebitBefore(e, l.since):
 		case name.kind == lossLimit && e.Market != "":
 			l.used -= gain(e)
+			if (e.RecordKind == kindPayout || e.RecordKind == kindReversal) && c.duringOneHold(l.began, at) {
+				l.won, l.reversed = l.won+max(gain(e), 0), l.reversed+max(-gain(e), 0)
+			}
 		}
 		after[name] = l
 	}
@@ -153,7 +168,7 @@ func (c *booksChecker) changeLimit(limits counts, e *pb.Entry) {
 		return // It lifts what was never set.
 	}
 	if !known {
-		l = limitCount{ends: endOf(name.period, at), since: e.Position}
+		l = limitCount{began: at, ends: endOf(name.period, at), since: e.Position}
 	}
 	if rises := l.amount != nil && (e.Limit.Amount == nil || *e.Limit.Amount > *l.amount); rises {
 		c.expect("rises-wait-and-cuts-do-not", e.Limit.AppliesAt.AsTime().Equal(at.Add(coolingOff)), "the limits stood at %v before {%v}", limits.read(), e)
@@ -182,7 +197,7 @@ func (c *booksChecker) judgeLimitsRead(r AccountRead, last *pb.Entry) {
 		name := limitName{got.Kind, got.Period}
 		l := limits[name]
 		if shown[name] = true; got.ResetsAt.AsTime().After(l.ends) {
-			l.used = 0
+			l.used, l.won, l.reversed = 0, 0, 0
 		}
 		asItWas := l.amount != nil && got.Amount == *l.amount && proto.Equal(got.Pending, l.pending)
 		risen := l.pending != nil && l.pending.Amount != nil && got.Amount == *l.pending.Amount && got.Pending == nil
@@ -190,7 +205,8 @@ func (c *booksChecker) judgeLimitsRead(r AccountRead, last *pb.Entry) {
 		if got.Amount == 0 {
 			left = 0
 		}
-		c.expect("limits-are-read-truly", (asItWas || risen) && got.Used == l.used && got.Remaining == left, "%s stood at %v, and was read as {%v}", r.Account, limits.read(), r.Out)
+		isUsed := l.used-l.reversed <= got.Used && got.Used <= l.used+l.won
+		c.expect("limits-are-read-truly", (asItWas || risen) && isUsed && got.Remaining == left, "%s stood at %v, and was read as {%v}", r.Account, limits.read(), r.Out)
 	}
 	for name, l := range limits {
 		mayBeLifted := l.amount == nil || l.pending != nil && l.pending.Amount == nil

@@ -13,7 +13,7 @@ import (
 //	release   = bet-request-id cause<<2|whole-market<<1|all-left amount remaining [escrow] stamp? extras?
 //	payout    = amount [escrow paid-out] stamp? extras?
 //	reversal  = payout-request-id [amount escrow paid-out plain-escrow?] stamp? extras?
-//	extras    = flags ref? market-version? not-after? total? refunds?
+//	extras    = flags ref? market-version? not-after? total? refunds? uncounted?
 //
 //	creation  = status version rules (cause effect?)?
 //	change    = status version note? (market-version (cause effect?)?)?    The note is only on the market of notes.
@@ -34,6 +34,7 @@ const (
 	isProvisional // Nor has this,
 	isResent      // or this,
 	lacksReversal // or this.
+	hasUncounted
 
 	knownExtras = 1<<iota - 1
 )
@@ -162,7 +163,7 @@ func (s *stored) readReversal(r *wire.Reader) {
 }
 
 func (s *stored) extras() uint16 {
-	return uint16(wire.Flag(s.lacksReversal, 1))*lacksReversal | uint16(wire.Flag(s.Ref != "", hasRef)|wire.Flag(s.MarketVersion != 0, hasMarketVersion)|
+	return uint16(wire.Flag(s.lacksReversal, 1))*lacksReversal | uint16(wire.Flag(s.uncounted != 0, 1))*hasUncounted | uint16(wire.Flag(s.Ref != "", hasRef)|wire.Flag(s.MarketVersion != 0, hasMarketVersion)|
 		wire.Flag(s.NotAfter != 0, hasNotAfter)|wire.Flag(s.statesTotal, hasTotal)|wire.Flag(s.Rebuilt, isRebuilt)|
 		wire.Flag(s.refunds != 0, hasRefunds)|wire.Flag(s.Provisional, isProvisional)|wire.Flag(s.Resent, isResent))
 }
@@ -188,6 +189,9 @@ func (s *stored) appendExtras(b []byte) []byte {
 	if flags&hasRefunds != 0 {
 		b = wire.Uint(b, s.refunds)
 	}
+	if flags&hasUncounted != 0 {
+		b = wire.Uint(b, s.uncounted)
+	}
 	return b
 }
 
@@ -209,6 +213,9 @@ func (s *stored) readExtras(r *wire.Reader) {
 	}
 	if flags&hasRefunds != 0 {
 		s.refunds = r.Uint()
+	}
+	if flags&hasUncounted != 0 {
+		s.uncounted = periodSet(r.UintUpTo(everyPeriod))
 	}
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"maps"
+	"math"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/keyed"
@@ -44,6 +45,9 @@ func (f *Funds) TryBooks() *Books {
 	b.Accounts, b.OpenTransfers, b.Reconciling, b.OnHold = f.accounts.count, f.CountTransfers(), f.reconciling, f.onHold
 	b.Deposited, b.Withdrawn, b.Undone = uint64(f.deposited)+f.withdrawn, f.withdrawn, maps.Clone(f.undone)
 	b.Debts, b.Serial, b.OldestOpen = f.accounts.debts.snapshot(), f.serial, f.transfers.open.oldest()
+	for market, debt := range f.plainDebts {
+		b.SetOverdrawn(market, debt+min(b.Overdrawn[market], math.MaxInt64-debt))
+	}
 	b.Flows = map[topology.ShardID]schema.Flows{}
 	for i, shard := range f.flows.shards {
 		b.Flows[shard] = f.flows.items[i]

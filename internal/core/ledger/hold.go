@@ -44,6 +44,8 @@ type loss struct {
 	takenBack TakenBack
 	overpaid  map[escrowName]int64 // Those that lack a reversal, each with the debt that an earlier loss had left it.
 	lulls     []uint64             // halts.raised at each end of the losses' halts, and at the Opening after it, in turn.
+	lastKept  schema.Micros        // The latest time on any statement, at the Opening. Zero if it is not known. See uncounted.go.
+	newLimits map[string]periodSet // The loss limits that have been set for the first time, by account.
 	partial   bool                 // It began before a checkpoint that did not have it.
 	unsaved   bool                 // See KeepLossOutOfCheckpoints.
 }
@@ -60,22 +62,29 @@ func (l *loss) forget() { *l = loss{unsaved: l.unsaved} }
 func (f *Funds) beginLoss() {
 	if !f.isAfterLoss() {
 		f.loss.forget()
-		f.loss.leaps = f.halts.leaps
+		f.loss.leaps, f.loss.lastKept = f.halts.leaps, f.newest
 	}
 }
 
 // dateLoss is called once the halts are loaded. A loss that its checkpoint lacked is taken to be the newest.
+//
+// If that loss's halt is over, nothing says when it ended. The lull is then taken to begin with the loss, since a
+// close that passes for lost lets its market pay twice, and one that passes for kept only has an overdraft refused.
 func (f *Funds) dateLoss() {
 	if f.loss.partial && f.loss.leaps == 0 {
-		f.loss.leaps = f.halts.leaps
-		f.noteHalt() // If its halt is over, a lull has begun by now.
+		if f.loss.leaps = f.halts.leaps; !f.halts.haltedByLoss() {
+			f.loss.lulls = []uint64{f.loss.leaps}
+		}
 	}
+}
+
+func (h *halts) haltedByLoss() bool {
+	return slices.ContainsFunc(h.inForce, func(halt schema.HaltInForce) bool { return halt.AskedBy == OpenedBy })
 }
 
 // noteHalt is called after each halt or resume.
 func (f *Funds) noteHalt() {
-	halted := slices.ContainsFunc(f.halts.inForce, func(h schema.HaltInForce) bool { return h.AskedBy == OpenedBy })
-	if inLull := len(f.loss.lulls)%2 == 1; f.isAfterLoss() && halted == inLull {
+	if inLull := len(f.loss.lulls)%2 == 1; f.isAfterLoss() && f.halts.haltedByLoss() == inLull {
 		f.loss.lulls = append(f.loss.lulls, f.halts.raised)
 	}
 }
@@ -124,7 +133,15 @@ func (l *loss) append(b []byte) []byte {
 		names = append(names, string(wire.Uint(wire.Bool(wire.Bytes(nil, name.market), name.funded), debt)))
 	}
 	slices.Sort(names)
-	return append(wire.Uint(b, len(names)), strings.Join(names, "")...)
+	b = append(wire.Uint(b, len(names)), strings.Join(names, "")...)
+	if l.lastKept == 0 { // No count is sure, whether its limit is new or not.
+		return b
+	}
+	b = wire.Uint(wire.Uint(b, l.lastKept), len(l.newLimits))
+	for _, account := range slices.Sorted(maps.Keys(l.newLimits)) {
+		b = wire.Uint(wire.Bytes(b, account), l.newLimits[account])
+	}
+	return b
 }
 
 func (l *loss) read(r *wire.Reader) {
@@ -139,6 +156,13 @@ func (l *loss) read(r *wire.Reader) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		l.setOverpaid(escrowName{r.String(), r.Bool()}, int64(r.Uint()))
 	}
+	if r.Len() == 0 {
+		return
+	}
+	l.lastKept = schema.Micros(r.Uint())
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		l.noteLimits(r.String(), periodSet(r.UintUpTo(everyPeriod)))
+	}
 }
 
 // Hold is a Draft, as far as it applies the rule above.
@@ -147,15 +171,10 @@ type Hold struct{ draft *Draft }
 // HoldOf is good for as long as its draft is.
 func HoldOf(d *Draft) Hold { return Hold{d} }
 
-// excuses reports whether the rule applies to a request.
-func (h Hold) excuses(req *schema.Request) bool {
-	if !req.Resent || h.draft.resumed {
-		return false
-	}
-	// What the loss took back is known only once its Opening is applied, and a deposit needs none of that.
-	openingInFlight := h.draft.halts.leaps != h.draft.ledger.halts.leaps
-	return h.draft.ledger.Funds.isAfterLoss() || openingInFlight && req.Op == schema.Deposit
-}
+// excuses reports whether the rule applies to a request. An owner decides nothing of a funded account until it has applied the Opening.
+func (h Hold) excuses(req *schema.Request) bool { return req.Resent && h.lasts() }
+
+func (h Hold) lasts() bool { return h.draft.ledger.Funds.isAfterLoss() && !h.draft.resumed }
 
 // excuseEntry applies it to a deposit or a withdrawal that has been judged as a new one.
 func (h Hold) excuseEntry(a *account, req *schema.Request, rec *schema.Record) {

@@ -22,6 +22,20 @@ func TestACheckpointKeepsTheHoldAndAnEscrowsDebt(t *testing.T) {
 	}
 }
 
+func TestACheckpointKeepsAPlainDebtDuringAHoldAndAfterIt(t *testing.T) {
+	for _, onHold := range []bool{false, true} {
+		saved, loaded := newFunds(1, &noHalts), newFunds(1, &noHalts)
+		saved.onHold = onHold
+		saved.notePlainEscrow("north.m", -7)
+		saved.notePlainEscrow("north.repaid", -7)
+		saved.notePlainEscrow("north.repaid", 0)
+		err := loaded.load([][]byte{saved.checkpoint()})
+		if b := loaded.TryBooks(); err != nil || b.OnHold != onHold || loaded.loss.partial || !reflect.DeepEqual(b.Overdrawn, map[string]int64{"north.m": 7}) {
+			t.Errorf("got %+v and %v", b, err)
+		}
+	}
+}
+
 func TestAnOldEndOfReconcilingBeginsNoHold(t *testing.T) {
 	f := newFunds(1, &noHalts)
 	f.beginGeneration(1)
@@ -37,6 +51,8 @@ func TestACheckpointKeepsWhatWasTakenBackUnlessAnOlderNodeMayReadIt(t *testing.T
 	saved.loss.setOverpaid(escrowName{"north.m", true}, 500)
 	saved.loss.setOverpaid(escrowName{"north.a", false}, 0)
 	saved.loss.lulls, saved.loss.partial = []uint64{3, 9}, true
+	saved.loss.lastKept = schema.Day
+	saved.loss.noteLimits("north.ana", only(schema.Weekly))
 	loaded := newFunds(1, &noHalts)
 	if err := loaded.load([][]byte{saved.checkpoint()}); err != nil || !reflect.DeepEqual(loaded.loss, saved.loss) {
 		t.Errorf("got %+v and %v", loaded.loss, err)
@@ -70,7 +86,7 @@ func TestAHoldFromACheckpointWithoutItsLossKnowsWhatItCannotTell(t *testing.T) {
 func TestAHoldFromACheckpointWithoutItsLossTellsAPlainCloseBeforeTheNextLoss(t *testing.T) {
 	opened := []schema.HaltInForce{{AskedBy: OpenedBy}}
 	for _, inForce := range [][]schema.HaltInForce{nil, opened} {
-		h := &halts{leaps: minLeap, raised: minLeap + 2, inForce: inForce}
+		h := &halts{leaps: minLeap, raised: minLeap + 4, inForce: inForce} // An ordinary halt has come and gone too.
 		saved, loaded := newFunds(1, h), newFunds(1, h)
 		saved.onHold = true
 		saved.KeepLossOutOfCheckpoints(true)
@@ -78,15 +94,16 @@ func TestAHoldFromACheckpointWithoutItsLossTellsAPlainCloseBeforeTheNextLoss(t *
 			t.Fatal(err)
 		}
 		loaded.dateLoss()
-		between := &market{status: schema.Closed, raised: h.raised}
 
 		*h = halts{leaps: h.leaps + minLeap, raised: h.raised + minLeap + 1, inForce: opened}
 		loaded.beginGeneration(1)
 		loaded.noteHalt()
 		hold, req := HoldOf(&Draft{ledger: &Ledger{}}), &schema.Request{Key: schema.Key{Account: "plain"}}
 		hold.draft.ledger.Funds.loss = loaded.loss
-		if got, halted := hold.mayLackBets(between, req), inForce != nil; got != halted {
-			t.Errorf("with the first loss's halt in force %v, a market that closed then may lack bets: %v", halted, got)
+		for when, raised := range map[string]uint64{"before": minLeap + 2, "after": minLeap + 4} {
+			if got, halted := hold.mayLackBets(&market{status: schema.Closed, raised: raised}, req), inForce != nil; got != halted {
+				t.Errorf("with the first loss's halt in force %v, a market that closed %s the ordinary halt may lack bets: %v", halted, when, got)
+			}
 		}
 		if !hold.mayLackBets(&market{status: schema.Closed, raised: h.raised}, req) {
 			t.Error("a close that was sent again after the second loss passes for one that survived")

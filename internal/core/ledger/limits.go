@@ -98,6 +98,8 @@ func (l *limit) usedBy(rec *stored, gain int64) int64 {
 		return 0
 	case rec.givesBackADebit() && rec.refunds < l.from():
 		return 0 // Its debit is in no count, or in an earlier period's. To give that back would let this period's be passed.
+	case rec.uncounted&only(l.period()) != 0:
+		return 0
 	case l.kind() == schema.LossLimit, rec.Tagged == schema.KindDebit, rec.Tagged == schema.KindRefund:
 		return -gain
 	}

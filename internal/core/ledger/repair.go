@@ -110,7 +110,7 @@ func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Mic
 		rec.TakeTerms(req)
 		rec.refunds, _ = d.recallDebit(req)
 	}
-	rec.Rebuilt = true
+	rec.Rebuilt, rec.uncounted = true, HoldOf(d).uncounted(&rec.Record, a.limits)
 	toward := -a.balance
 	if rec.Tagged == schema.KindRefund || rec.Tagged == schema.KindChargeUndone || rec.IsCredit() {
 		toward = a.balance

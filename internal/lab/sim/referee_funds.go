@@ -33,6 +33,7 @@ type moneyLog struct {
 	leaps uint64 // Of all the halts so far.
 
 	reconciling, onHold bool
+	hold                hold // The newest.
 	// live has the markets that are open or suspended, and salvaged those that were when the generation began.
 	live, salvaged map[string]bool
 	survived       map[string]bool // It is salvaged, without what noteChange excuses.
@@ -44,6 +45,13 @@ type posting struct {
 	entry  shardlog.Point
 	serial uint64
 	onHold bool // The shard's funds were.
+	hold   hold // Which that was.
+}
+
+// hold is what a log had when a hold began.
+type hold struct {
+	leaps    uint64        // They tell it from any other.
+	lastKept schema.Micros // The latest time on any statement.
 }
 
 func newMoneyLog() moneyLog {
@@ -143,7 +151,7 @@ func (ref *referee) readMoney(entry shardlog.Point) {
 		case rec.Kind() == schema.KindChange:
 			m.noteChange(rec)
 		case movesFunds(rec.Key):
-			p := &posting{Record: *rec, entry: entry, serial: uint64(len(m.postings) + 1), onHold: m.onHold}
+			p := &posting{Record: *rec, entry: entry, serial: uint64(len(m.postings) + 1), onHold: m.onHold, hold: m.hold}
 			if isNew {
 				ref.checkPosting(p)
 			}
@@ -163,6 +171,12 @@ func (m *moneyLog) noteHalt(rec *schema.Record) {
 	case rec.Kind() == schema.KindHalt:
 		m.halts++
 		m.leaps += rec.Leap
+		if rec.Leap > 0 && !m.onHold {
+			m.hold = hold{leaps: m.leaps}
+			for _, s := range m.statements {
+				m.hold.lastKept = max(m.hold.lastKept, s.newest().DecidedAt)
+			}
+		}
 		if rec.Leap > 0 {
 			m.reconciling, m.onHold = true, true
 			m.salvaged, m.survived = maps.Clone(m.live), maps.Clone(m.live)

@@ -20,6 +20,7 @@ const (
 // allowance is one of an account's limits at some time. The referee works each out afresh from the whole statement.
 type allowance struct {
 	schema.Limit
+	first   *posting              // The entry that first set it.
 	counted []*posting            // The entries of the period that follow the limit's first change.
 	debited map[schema.Key]uint64 // The leaps at each debit among those, refunded or not.
 	from    uint64                // The position of the first entry that may count.
@@ -50,7 +51,7 @@ func allowancesAt(lines []standing, at schema.Micros) (all []*allowance) {
 		}
 		name := 10*int(line.LimitKind) + int(line.LimitPeriod)
 		if line.Op == schema.SetAccountLimit && byName[name] == nil && !line.Lifts {
-			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}, debited: map[schema.Key]uint64{}}
+			byName[name] = &allowance{Limit: schema.Limit{Kind: line.LimitKind, Period: line.LimitPeriod}, debited: map[schema.Key]uint64{}, first: line.posting}
 			hasLossLimit = hasLossLimit || line.LimitKind == schema.LossLimit
 		}
 		if a := byName[name]; a != nil {
@@ -120,9 +121,17 @@ func (a *allowance) count(p *posting, leaps uint64, debited map[schema.Key]bool)
 			a.Used, a.counted = a.Used-p.Amount, slices.Delete(a.counted, i, i+1)
 		}
 	case kind == schema.KindReleaseCredit && debited[released] && !mayBeRebuilt && !slices.ContainsFunc(a.counted, isReleased): // Its bet is from before the count.
+	case a.mayBeYoungerThan(p):
 	case a.Kind == schema.LossLimit && kind != schema.KindCashier:
 		a.Used -= p.gain()
 	}
+}
+
+// mayBeYoungerThan reports whether an entry may be of winnings from before the count began, which a loss had taken.
+func (a *allowance) mayBeYoungerThan(p *posting) bool {
+	isWinnings := slices.Contains([]schema.Kind{schema.KindPayoutCredit, schema.KindPayoutUndone, schema.KindCharge, schema.KindChargeUndone}, p.Kind())
+	isNewPeriod := periodHolding(a.Period, p.hold.lastKept) != periodHolding(a.Period, p.DecidedAt)
+	return isWinnings && p.onHold && (a.first.hold == p.hold || isNewPeriod)
 }
 
 // judging returns the limits that a new deposit or debit meets.

@@ -78,7 +78,6 @@ func (s *sender) sendInOrder(ctx context.Context) error {
 		s.limitSetter(ofBets),             // Winnings that may be older than a limit on losses must make no room under it.
 		send(s.requests("withdrawal")...), // It may need all the money above.
 		send(s.requests("freeze")...),
-		s.namePlainOverdrafts,
 		s.awaitDebits,
 		func(ctx context.Context) error { return s.client.ResumeFunds(ctx, s.loss) },
 	)
@@ -162,23 +161,9 @@ func (s *sender) awaitDebits(ctx context.Context) error {
 		return errors.New("a transfer is in doubt, and may be the stake of an account that has been stopped since: see homeward books check")
 	}
 	for _, o := range report.Overdrafts {
-		s.nameOverdraft(o.Market, o.Amount)
+		s.overdrafts = append(s.overdrafts, fmt.Sprintf("%s has paid out %d more than it holds: a loss took some of its bets, or a reversal that no file has listed", o.Market, o.Amount))
 	}
 	return nil
-}
-
-// namePlainOverdrafts is needed because the books have only funded escrows.
-func (s *sender) namePlainOverdrafts(ctx context.Context) error {
-	return s.eachRead(ctx, s.requests("payout", "release", "void"), ofMarket, func(r client.Result, keys []client.Key) error {
-		if escrow := r.Reading.GetEscrow() - r.Reading.GetFundedEscrow(); escrow < 0 {
-			s.nameOverdraft(keys[0].Market, -escrow)
-		}
-		return nil
-	})
-}
-
-func (s *sender) nameOverdraft(market string, amount int64) {
-	s.overdrafts = append(s.overdrafts, fmt.Sprintf("%s has paid out %d more than it holds: a loss took some of its bets, or a reversal that no file has listed", market, amount))
 }
 
 // reverse leaves out the reversal of a payout that was left out.

@@ -144,7 +144,7 @@ payout,N,N,cash-out,90,,,,
 payout,N,plain,cash-out,30,,,,
 limit,,N,limit,20,,,loss,day
 refused,N,N,refused,,,,,
-`, "N", name)), "line 2: the release is not put back", name+" has paid out 90 more")
+`, "N", name)), "line 2: the release is not put back", name+" has paid out 120 more")
 	b.awaitBalance(name, 190)
 	b.want("ABORTED", refused)
 	b.want("ACCOUNT_LIMIT", bet(name, name, "over", 21))
@@ -312,4 +312,34 @@ func TestResendNamesAPlainEscrowThatItOverdraws(t *testing.T) {
 	b.beginLosing()
 	b.salvageWithoutNorth()
 	b.command(succeeds, b.resend(everyColumn+"payout,"+market+",plain,win,10000,,\n"), market+" has paid out 9000 more")
+	b.Restart()
+	b.sdk = b.Client()
+	b.command(succeeds, "books check", "the escrow of "+market+" has a debt of 9000")
+	b.accept(bet(market, "plain", "later", 8999))
+	b.command(succeeds, "books check", "the escrow of "+market+" has a debt of 1:")
+	b.accept(bet(market, "plain", "last", 1))
+	b.command(succeeds, "books check", "no money was made or lost")
+}
+
+// One payout is rebuilt before the new limit, and the other resent after it.
+func TestLostWinningsMakeRoomOnlyUnderALimitThatSurvived(t *testing.T) {
+	awayFromMidnight()
+	b := openForSalvage(t)
+	name, other := b.nameIn("north/0"), b.nameIn("north/1")
+	b.create(name, other)
+	b.accept(client.Deposit{Account: name, RequestID: "card", Amount: 5000})
+	b.accept(bet(name, name, "b", 2000), bet(other, name, "b", 300))
+	b.accept(client.LimitChange{Account: name, RequestID: "old", Kind: client.LossLimit, Period: client.Monthly, Amount: 1000})
+	b.beginLosing()
+	b.accept(client.Payout{Market: name, Account: name, RequestID: "win", Amount: 2000}, client.Payout{Market: other, Account: name, RequestID: "win", Amount: 300})
+	b.salvageWithoutNorth()
+
+	b.accept(daily(name, "new", client.LossLimit, 100))
+	b.Restart()
+	b.sdk = b.Client()
+	b.command(succeeds, b.resend(everyColumn+"payout,"+name+","+name+",win,2000,,\n"))
+	b.want("ACCOUNT_LIMIT", bet(name, name, "over", 101))
+	if limits := b.account(name).Limits; limits[0].Remaining != 100 || limits[1].Remaining != 3300 {
+		t.Errorf("the limits end as %v", limits)
+	}
 }

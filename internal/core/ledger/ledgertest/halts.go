@@ -60,7 +60,7 @@ func (c *cluster) open(id schema.HaltID, leap uint64) {
 	c.model.decideHalt(&req, leap, c.now)
 	c.seal()
 	c.log = append(c.log, ledger.Opening(Shard, id, leap, c.now))
-	c.entryOf[req.Key] = uint64(len(c.log))
+	c.entryOf[req.Key], c.opened = uint64(len(c.log)), len(c.log)
 	c.elect(c.any())
 }
 

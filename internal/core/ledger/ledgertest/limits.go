@@ -24,14 +24,14 @@ func periodOf(p schema.LimitPeriod, at schema.Micros) string {
 }
 
 // limitsOf adds up each limit of the account that has these entries, at a time. It keeps those that are lifted, and leaves out EndsAt.
-func limitsOf(entries []schema.Record, now schema.Micros) (all []schema.Limit) {
+func (m *model) limitsOf(entries []schema.Record, now schema.Micros) (all []schema.Limit) {
 	if len(entries) > 0 {
 		now = max(now, entries[len(entries)-1].DecidedAt)
 	}
 	for kind := schema.DepositLimit; kind <= schema.LossLimit; kind++ {
 		for period := schema.Daily; period <= schema.Monthly; period++ {
 			if l, first := limitOf(entries, kind, period, now); first >= 0 {
-				l.Used = usedOf(l, entries, first, now)
+				l.Used = m.usedOf(l, entries, first, now)
 				all = append(all, l)
 			}
 		}
@@ -67,7 +67,12 @@ func limitOf(entries []schema.Record, kind schema.LimitKind, period schema.Limit
 	return l, first
 }
 
-func usedOf(l schema.Limit, entries []schema.Record, first int, now schema.Micros) (used int64) {
+func (m *model) usedOf(l schema.Limit, entries []schema.Record, first int, now schema.Micros) (used int64) {
+	isNew := m.sinceLoss[entries[first].Key]
+	mayBeOlderWinnings := func(e schema.Record) bool {
+		isWinnings := e.Tagged == schema.KindPayoutCredit || e.Tagged == schema.KindCharge
+		return isWinnings && m.sinceLoss[e.Key] && (isNew || periodOf(l.Period, m.lastKept) != periodOf(l.Period, now))
+	}
 	for first < len(entries) && periodOf(l.Period, entries[first].DecidedAt) != periodOf(l.Period, now) {
 		first++
 	}
@@ -78,7 +83,7 @@ func usedOf(l schema.Limit, entries []schema.Record, first int, now schema.Micro
 	refunded := map[schema.Key]bool{}
 	for _, e := range slices.Backward(entries[first:]) {
 		switch {
-		case e.Outcome != schema.Accepted, e.Tagged == schema.KindReleaseCredit && isOfAnEarlierBet(e):
+		case e.Outcome != schema.Accepted, e.Tagged == schema.KindReleaseCredit && isOfAnEarlierBet(e), mayBeOlderWinnings(e):
 		case l.Kind == schema.DepositLimit:
 			if e.Op == schema.Deposit {
 				used += e.Amount
@@ -103,8 +108,8 @@ func over(limit, used, amount int64) bool {
 	return limit == 0 || limit != schema.NoLimit && used+amount > limit
 }
 
-func passesALimit(entries []schema.Record, op schema.Op, amount int64, now schema.Micros) bool {
-	return slices.ContainsFunc(limitsOf(entries, now), func(l schema.Limit) bool {
+func (m *model) passesALimit(entries []schema.Record, op schema.Op, amount int64, now schema.Micros) bool {
+	return slices.ContainsFunc(m.limitsOf(entries, now), func(l schema.Limit) bool {
 		judges := op == schema.Deposit && l.Kind == schema.DepositLimit || op == schema.Debit && l.Kind != schema.DepositLimit
 		return judges && over(l.Amount, l.Used, amount)
 	})
@@ -112,7 +117,7 @@ func passesALimit(entries []schema.Record, op schema.Op, amount int64, now schem
 
 // limitIsInDoubt reports whether refunds could decide if a debit is within some limit, before or after its rise.
 func (m *model) limitIsInDoubt(account string, amount int64) bool {
-	return slices.ContainsFunc(limitsOf(m.byAccount[account], 0), func(l schema.Limit) bool {
+	return slices.ContainsFunc(m.limitsOf(m.byAccount[account], 0), func(l schema.Limit) bool {
 		least := l.Used - m.held(account)
 		if l.Kind == schema.StakeLimit {
 			least = max(least, 0)
@@ -137,19 +142,23 @@ func (m *model) safeguard(req *schema.Request, e *schema.Record, now schema.Micr
 		}
 	case req.Op == schema.Deposit && len(stops.with(schema.Excluded)) > 0:
 		e.Reason = schema.AccountFrozen
-	case passesALimit(entries, req.Op, e.Amount, now):
+	case m.passesALimit(entries, req.Op, e.Amount, now):
 		e.Reason = schema.AccountLimit
 	case req.Op == schema.Debit:
 		if len(entries) > 0 {
 			now = max(now, entries[len(entries)-1].DecidedAt)
 		}
-		counted := slices.ContainsFunc(limitsOf(entries, now), func(l schema.Limit) bool { return l.Kind != schema.DepositLimit && l.Amount != schema.NoLimit })
+		counted := slices.ContainsFunc(m.limitsOf(entries, now), func(l schema.Limit) bool { return l.Kind != schema.DepositLimit && l.Amount != schema.NoLimit })
 		e.Provisional = counted && periodOf(schema.Daily, now) == periodOf(schema.Daily, now+5e6)
 	}
-	// No scenario ends the reconciling that an opening begins.
-	if e.Reason != 0 && req.Resent && slices.ContainsFunc(m.halts, func(halt schema.Record) bool { return halt.Leap != 0 }) {
+	if e.Reason != 0 && req.Resent && m.hadLoss() {
 		e.Reason, e.Resent = 0, true
 	}
+}
+
+// hadLoss stays true, since no scenario ends the reconciling that an opening begins.
+func (m *model) hadLoss() bool {
+	return slices.ContainsFunc(m.halts, func(halt schema.Record) bool { return halt.Leap != 0 })
 }
 
 // withLimits makes limits of some requests of half of the accounts, gives some exclusions an end, and has some deposits be resent.
@@ -170,8 +179,8 @@ func withLimits(r *rand.Rand, req schema.Request, now schema.Micros) schema.Requ
 }
 
 // shownLimits is limitsOf as a view has it.
-func shownLimits(entries []schema.Record, now schema.Micros) []schema.Limit {
-	shown := slices.DeleteFunc(limitsOf(entries, now), func(l schema.Limit) bool { return l.Amount == schema.NoLimit })
+func (m *model) shownLimits(entries []schema.Record, now schema.Micros) []schema.Limit {
+	shown := slices.DeleteFunc(m.limitsOf(entries, now), func(l schema.Limit) bool { return l.Amount == schema.NoLimit })
 	for i := range shown {
 		now := max(now, entries[len(entries)-1].DecidedAt)
 		end := now - now%schema.Day
