@@ -2,7 +2,6 @@ package volume
 
 import (
 	"bytes"
-	"math/bits"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
@@ -14,6 +13,7 @@ import (
 //
 // That is all that a volume knows of records, and only as a guess at what compresses well. A body or
 // a record that does not fit is stored as it is. So any bytes come back unchanged, whatever the ledger adds.
+// That includes a varint with needless bytes, which a wire.Reader refuses.
 //
 // The columns, whose order is part of the format:
 const (
@@ -75,10 +75,10 @@ func (s *splitter) putVerbatim(flagIn int, b []byte) {
 
 func (s *splitter) split(body []byte) {
 	r := wire.NewReader(body)
-	version, time := shortest(&r), shortest(&r)
+	version, time := r.Uint(), r.Uint()
 	ahead, count := r, uint64(0)
 	for ; ahead.Len() > 0; count++ {
-		ahead.Take(shortest(&ahead))
+		ahead.Bytes()
 	}
 	if ahead.Err() != nil || count == 0 {
 		s.putVerbatim(heads, body)
@@ -96,7 +96,7 @@ func (s *splitter) splitRecord(record []byte) {
 	r := wire.NewReader(record)
 	names, tag := readNames(&r)
 	key := record[:r.Offset()]
-	verdict, position := shortest(&r), shortest(&r)
+	verdict, position := r.Uint(), r.Uint()
 	if r.Err() != nil {
 		s.putVerbatim(shapes, record)
 		return
@@ -125,12 +125,12 @@ func (s *splitter) splitRecord(record []byte) {
 
 // readNames reads the start of a record. The tag is zero if it has none.
 func readNames(r *wire.Reader) (_ [nameCount][]byte, tag uint64) {
-	market := r.Take(shortest(r))
-	length := shortest(r)
+	market := r.Bytes()
+	length := r.Uint()
 	if length > maxAccountBytes {
-		tag, length = length, shortest(r)
+		tag, length = length, r.Uint()
 	}
-	return [nameCount][]byte{market, r.Take(length), r.Take(shortest(r))}, tag
+	return [nameCount][]byte{market, r.Take(length), r.Bytes()}, tag
 }
 
 // putShape stores a length, and maybe one more number. It never stores zero, which is left for other uses.
@@ -305,14 +305,4 @@ func (j *joiner) joinName(i int) (same bool) {
 	}
 	j.names[i] = append(j.names[i][:j.shared[i]], j.columns[markets+i].Take(shape>>1-1)...)
 	return false
-}
-
-// shortest reads a varint, and fails if it has needless bytes, since it would not be written back with them.
-func shortest(r *wire.Reader) uint64 {
-	before := r.Len()
-	n := r.Uint()
-	if before-r.Len() != (bits.Len64(n|1)+6)/7 {
-		r.Fail()
-	}
-	return n
 }
