@@ -49,15 +49,14 @@ func expand(leaf items, rest []byte, size int, wanted keyRange) (_ items, wellFo
 	var key uint64
 	at := 0
 	for at < size {
-		item := (*[1 + wordSize]byte)(rest[at:])
-		valueSize, n := item[0]>>4, item[0]&15
-		distance := binary.LittleEndian.Uint64(item[1:]) & (1<<(8*n) - 1)
-		key, at = key+distance, at+1+int(n+valueSize)
+		valueSize, n := int(rest[at])>>4, int(rest[at])&15
+		distance := binary.LittleEndian.Uint64(rest[at+1:at+1+wordSize]) & (1<<(8*n) - 1)
+		key, at = key+distance, at+1+n+valueSize
 		if n > wordSize || key < distance || at > size {
 			return leaf, false
 		}
 		if wanted.first <= key && key <= wanted.last {
-			leaf = append(append(wire.Word(leaf, key), valueSize), rest[at-int(valueSize):at]...)
+			leaf = append(append(wire.Word(leaf, key), byte(valueSize)), rest[at-valueSize:at]...)
 		}
 	}
 	return leaf, true
