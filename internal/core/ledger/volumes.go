@@ -132,11 +132,18 @@ type order bool
 
 const oldestFirst, newestFirst order = false, true
 
+// inOrder does not choose between two iterators, which would put each caller's loop and its variables on the heap.
 func inOrder[T any](list []T, o order) iter.Seq2[int, T] {
-	if o == newestFirst {
-		return slices.Backward(list)
+	return func(yield func(int, T) bool) {
+		for i := range list {
+			if o == newestFirst {
+				i = len(list) - 1 - i
+			}
+			if !yield(i, list[i]) {
+				return
+			}
+		}
 	}
-	return slices.All(list)
 }
 
 // droppedLinks visits the entries of a span that a key or its bet's releases may once have been linked to.

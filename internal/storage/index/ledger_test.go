@@ -300,3 +300,26 @@ func BenchmarkLedger(b *testing.B) {
 		}
 	})
 }
+
+func TestASearchForAnOldKeyAllocatesLittle(t *testing.T) {
+	o := newOwner(t, index.Options{Runner: new(background.Manual), Tuning: index.Tuning{CheckpointWork: 1 << 10}})
+	o.submit(create(0))
+	const bets, runs = 20_000, 200
+	for id := range bets {
+		o.submit(bet(0, id))
+	}
+	o.commit()
+	var searches []*ledger.Search
+	for id := range runs + 1 {
+		searches = append(searches, o.ledger.Search(new(bet(0, id*bets/runs/2))))
+	}
+	next := 0
+	if allocations := testing.AllocsPerRun(runs, func() { searches[next].Run(); next++ }); allocations > 12 {
+		t.Errorf("a search makes %v allocations", allocations)
+	}
+	for _, s := range searches {
+		if _, _, p, err := o.ledger.Conclude(s); p != ledger.Present {
+			t.Fatalf("a bet has presence %d, with error %v", p, err)
+		}
+	}
+}

@@ -89,11 +89,11 @@ func (x *shardIndex) seekSaved(within ledger.Span, which func(*footer) tree, s s
 
 // seekIn makes the same seek in each run that overlaps a span, newest first unless the seek says otherwise.
 func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer) tree, s seek) error {
-	starts, order := s.starts, slices.Backward(runs)
-	if s.oldestFirst {
-		order = slices.All(runs)
-	}
-	for _, r := range order {
+	starts := s.starts
+	for i, r := range runs {
+		if !s.oldestFirst {
+			r = runs[len(runs)-1-i]
+		}
 		if s.stopped || !r.overlaps(within) {
 			continue
 		}

@@ -125,14 +125,15 @@ func (v View) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shardlog
 	case f.Stub:
 		return v.readEvicted(f, lo, hi, maxBytes)
 	}
-	use := v.use
-	if v.only != nil {
-		use = v.useAgain
-	}
-	err = use(f, func(r *volume.Reader) error {
+	read := func(r *volume.Reader) error {
 		entries, err = v.decode(r, lo, sound, maxBytes)
 		return err
-	})
+	}
+	if v.only != nil {
+		err = v.useAgain(f, read)
+	} else {
+		err = v.use(f, read)
+	}
 	return entries, err
 }
 
