@@ -10,9 +10,14 @@ import (
 // carries a note, which means nothing to the ledger. No halt covers it.
 const NotesMarket = "north.$notes"
 
-// DepositsRota is the market under whose keys files of deposits take turns. It also begins the markets that keep their batches.
-// None of them is ever created, and whoever may deposit may resolve their keys.
+// DepositsRota is the market under whose keys files of deposits take turns.
 const DepositsRota = "north.files-of-deposits"
+
+// IsOfDepositFiles reports whether a market is that one, or keeps a batch of theirs, in either region.
+// None of them is ever created, and whoever may deposit may resolve their keys.
+func IsOfDepositFiles(market string) bool {
+	return len(market) > nameStart && strings.HasPrefix(market[nameStart:], DepositsRota[nameStart:])
+}
 
 const (
 	haltsName = "$halts"

@@ -7,10 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -18,13 +23,19 @@ import (
 //
 // No rule of spelling tells a corrected id from a new payment. So a run records its keys under the batch's name before it pays, as
 // a rota records its marks. A payment that the batch has and the file does not list then counts as unexplained, whatever its names.
+//
+// A loss cuts each shard's log at a point of its own. So each key of a deposit is recorded in its account's shard too, ahead of
+// the deposit, and no loss can keep the one without the other. Older commands know only the batch's first market.
 type Batch struct {
 	market string
 	keys   iter.Seq[client.Key] // Of all the file's lines.
 
+	shardsPerHome int  // Zero if the batch has only its first market.
+	spreads       bool // Every node lets a cashier write to the others.
+
 	// These are as the last check found them.
-	unlisted   map[fingerprint]bool // The batch has these, and the file does not.
-	unrecorded []fingerprint        // The file has these, and the batch does not.
+	unlisted   map[fingerprint]bool     // The batch has these, and the file does not.
+	unrecorded map[string][]fingerprint // The file has these, and that market of the batch's does not.
 }
 
 // fingerprint stands for a key. In a file of a million lines, a changed key passes for a listed one less than once in 10^13 times.
@@ -55,41 +66,79 @@ func (b *Batch) leftOut(p Payment) bool {
 	return len(b.unlisted) > 0 && p.Amount > 0 && b.unlisted[fingerprintOf(p.Key)]
 }
 
-func (b *Batch) read(ctx context.Context, c *client.Client) error {
-	head, err := c.ReadMarket(ctx, client.Read{Market: b.market})
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return err
+// byMarket returns the file's keys, under each market that is to record them.
+func (b *Batch) byMarket() map[string][]fingerprint {
+	all, inShard := map[string][]fingerprint{}, map[topology.ShardID]string{}
+	for k := range b.keys {
+		one := fingerprintOf(k)
+		if all[b.market] = append(all[b.market], one); b.shardsPerHome == 0 {
+			continue
+		}
+		shard, _ := topology.ShardOf(k.Account, b.shardsPerHome)
+		for n := 0; inShard[shard] == ""; n++ {
+			name := fmt.Sprintf("%v.%s-%x", shard.Home(), strings.TrimPrefix(b.market, "north."), n)
+			if in, _ := topology.ShardOf(name, b.shardsPerHome); in == shard {
+				inShard[shard] = name
+			}
+		}
+		all[inShard[shard]] = append(all[inShard[shard]], one)
 	}
-	b.unlisted, b.unrecorded = map[fingerprint]bool{}, nil
-	for r, err := range c.RecordsBackward(ctx, b.market, head.GetPosition()) {
-		if err != nil {
+	return all
+}
+
+func (b *Batch) read(ctx context.Context, c *client.Client) error {
+	b.unlisted, b.unrecorded = map[fingerprint]bool{}, map[string][]fingerprint{}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(booksAtOnce)
+	for market, listed := range b.byMarket() {
+		group.Go(func() error {
+			recorded, err := readKeys(ctx, c, market)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, one := range listed {
+				if !recorded[one] && (market == b.market || b.spreads) {
+					b.unrecorded[market] = append(b.unrecorded[market], one)
+				}
+				delete(recorded, one)
+			}
+			maps.Copy(b.unlisted, recorded)
 			return err
+		})
+	}
+	return group.Wait()
+}
+
+func readKeys(ctx context.Context, c *client.Client, market string) (map[fingerprint]bool, error) {
+	head, err := c.ReadMarket(ctx, client.Read{Market: market})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return nil, err
+	}
+	recorded := map[fingerprint]bool{}
+	for r, err := range c.RecordsBackward(ctx, market, head.GetPosition()) {
+		if err != nil {
+			return nil, err
 		} else if packed, err := base64.RawURLEncoding.DecodeString(r.RequestId); err == nil && isNote(r) && len(packed)%len(fingerprint{}) == 0 {
 			for one := range slices.Chunk(packed, len(fingerprint{})) {
-				b.unlisted[fingerprint(one)] = true
+				recorded[fingerprint(one)] = true
 			}
 		}
 	}
-	for k := range b.keys {
-		if listed := fingerprintOf(k); b.unlisted[listed] {
-			delete(b.unlisted, listed)
-		} else {
-			b.unrecorded = append(b.unrecorded, listed)
-		}
-	}
-	return nil
+	return recorded, nil
 }
 
 // record must succeed before any line is sent. A record that arrives late does no harm, since only keys that were paid count.
 func (b *Batch) record(ctx context.Context, c *client.Client) error {
 	notes := func(yield func(client.Request) bool) {
-		for some := range slices.Chunk(b.unrecorded, printsPerRecord) {
-			var packed []byte
-			for _, one := range some {
-				packed = append(packed, one[:]...)
-			}
-			if !yield(client.Resolve(key{noteAccount, base64.RawURLEncoding.EncodeToString(packed)}.in(b.market))) {
-				return
+		for market, keys := range b.unrecorded {
+			for some := range slices.Chunk(keys, printsPerRecord) {
+				var packed []byte
+				for _, one := range some {
+					packed = append(packed, one[:]...)
+				}
+				if !yield(client.Resolve(key{noteAccount, base64.RawURLEncoding.EncodeToString(packed)}.in(market))) {
+					return
+				}
 			}
 		}
 	}

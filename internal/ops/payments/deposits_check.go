@@ -25,10 +25,10 @@ func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Prog
 	if err := f.lookUpKeys(ctx, c, accounts, report); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(f.rows, func(r row) bool { return !r.paid }) {
-		err = f.batch.CheckTwins(ctx, c, f.lines, func(account string) bool { return accounts[account].entries == 0 }, f.Others)
+	if !slices.ContainsFunc(f.rows, func(r row) bool { return !r.paid }) {
+		return accounts, f.batch.read(ctx, c) // It may lack these keys, if a loss took them or another command paid them.
 	}
-	return accounts, err
+	return accounts, f.batch.CheckTwins(ctx, c, f.lines, func(account string) bool { return accounts[account].entries == 0 }, f.Others)
 }
 
 func (f *file) readAccounts(ctx context.Context, c *client.Client, wanted func(account string) bool) (map[string]standing, error) {

@@ -92,6 +92,9 @@ func (t *Turn) begin(ctx context.Context, claim Claim, check func() error) error
 			return errors.New("the ledger is halted after a loss, or its funds are on hold, so it may lack payments that this would repeat: have an admin run homeward books resend to its end")
 		}
 	}
+	if claim.Batch != nil && !claim.EndsHalt { // The batch of books resend ends with its generation, and so has no loss to outlast.
+		claim.Batch.shardsPerHome, claim.Batch.spreads = int(status.ShardsPerHome), status.GetProtocol().GetInForce() >= 15
+	}
 	t.run = strings.ToLower(rand.Text()[:12]) + suffixOf(t.generation)
 	if err := t.checkAndTake(ctx, check); err != nil || claim.Batch == nil {
 		return err

@@ -49,6 +49,7 @@ func TestMoveFundsKeepsDutiesApart(t *testing.T) {
 
 		`"market":"north.files-of-deposits","kind":"RECORD_KIND_PAYOUT","resolve":true`:         "cashier funds",
 		`"market":"north.files-of-deposits-3f-turn","kind":"RECORD_KIND_PAYOUT","resolve":true`: "cashier funds",
+		`"market":"south.files-of-deposits-3f-0","kind":"RECORD_KIND_PAYOUT","resolve":true`:    "cashier funds",
 		`"market":"north.files-of-deposits","kind":"RECORD_KIND_PAYOUT","amount":1`:             "settling funds",
 	}
 	h := start(t, accept)

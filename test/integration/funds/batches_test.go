@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
@@ -172,21 +174,55 @@ func TestACopyPaysOnceUnderAnotherBatchsName(t *testing.T) {
 	}
 }
 
-// The batch is in North's shard, which is cut, and the deposit in South's, which is not.
-func TestACorrectedIdIsRefusedAfterALossOfItsBatch(t *testing.T) {
+// loseBatch pays crad-1 to an account in a shard, while the shards numbered 0 are being lost. Its batch's first market is in one of those.
+// It lists the deposit for books resend, and returns a function that pays the account in that batch.
+func loseBatch(t *testing.T, shard string) (_ *bank, account string, deposit func(id string) error) {
 	if testing.Short() {
 		t.Skip("it takes a salvage")
 	}
-	known := knownissue.Open(t, "a-loss-can-take-a-batchs-keys")
-	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
-	b.accept(client.Deposit{Account: "south.ana", RequestID: "opening", Amount: 1})
-	b.AwaitEveryCopy()
-	b.Fault("kill", "south-1")
-	harness.Must(t, b.depositIn("may", "crad-1", quietly, "south.ana"))
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
+	account, batch := b.nameIn(shard), "may"
+	for ; ; batch += "x" {
+		sum := sha256.Sum256([]byte(batch))
+		if in, _ := topology.ShardOf(fmt.Sprintf("%s-%x", schema.DepositsRota, sum[:12]), 2); in.Number() == 0 {
+			break
+		}
+	}
+	deposit = func(id string) error { return b.depositIn(batch, id, quietly, account) }
+	b.accept(client.Deposit{Account: account, RequestID: "opening", Amount: 1})
+	b.beginLosing()
+	harness.Must(t, deposit("crad-1"))
 	b.salvageWithoutNorth()
-	b.command(succeeds, b.resend(everyColumn+"deposit,,south.ana,crad-1,100,,\n"))
-	if b.depositIn("may", "card-1", quietly, "south.ana") == nil {
-		paid := b.account("south.ana").Balance - 1
+	if survived := b.account(account).Balance > 1; survived == strings.HasSuffix(shard, "/0") {
+		t.Fatalf("the loss has left %v", b.account(account))
+	}
+	b.command(succeeds, b.resend(everyColumn+"deposit,,"+account+",crad-1,100,,\n"))
+	return b, account, deposit
+}
+
+func TestADepositThatSurvivesALossKeepsItsBatch(t *testing.T) {
+	b, account, deposit := loseBatch(t, "south/1")
+	if err := deposit("card-1"); !strings.Contains(fmt.Sprint(err), "give --others 100") {
+		t.Errorf("the correction ended with %v", err)
+	}
+	harness.Must(t, b.depositIn("june", "card-2", quietly, account))
+	b.awaitBalance(account, 201)
+}
+
+func TestACorrectedIdIsRefusedAfterALossOfItsBatch(t *testing.T) {
+	b, account, deposit := loseBatch(t, "south/0")
+	known := knownissue.Open(t, "a-loss-can-take-a-batchs-keys")
+	if deposit("card-1") == nil {
+		paid := b.account(account).Balance - 1
 		known.Miss(paid == 200, "%d was paid, of the 100 that is owed", paid)
 	}
+}
+
+func TestAFileThatIsRunAgainAfterALossHasItsBatchBack(t *testing.T) {
+	b, account, deposit := loseBatch(t, "south/0")
+	harness.Must(t, deposit("crad-1"))
+	if err := deposit("card-1"); !strings.Contains(fmt.Sprint(err), "give --others 100") {
+		t.Errorf("the correction ended with %v", err)
+	}
+	b.awaitBalance(account, 101)
 }

@@ -34,7 +34,7 @@ type debt struct {
 	way, where string
 	forms      [][]string // Of each line's id.
 	lines      []line     // As the maker wrote them.
-	stopped    []string   // The runs that were killed.
+	stopped    *[]string  // The runs that were killed. All files of deposits share them, as they do a rota.
 }
 
 func (b *bank) newDebt(seed uint64) *debt {
@@ -103,7 +103,7 @@ func (d *debt) run(lines []line, q payments.Queueing, reports int) (interrupted 
 		total += l.amount
 	}
 	killed := reports == killAtEnd
-	q.Stopped = d.stopped
+	q.Stopped = *d.stopped
 	err := d.pay(ctx, d.way, d.where, lines, total, q, func(p payments.Progress) {
 		if killed && !p.Checking && p.Done == p.Total {
 			runtime.Goexit()
@@ -160,7 +160,7 @@ func (d *debt) runCopies(round uint64) {
 	}
 	err := payments.InTurn(d.t.Context(), d.sdk, probe, payments.Queueing{}, func() error { return errors.New("it is nobody's turn") }, nil)
 	if _, runs, held := strings.Cut(err.Error(), "--stopped "); held {
-		d.stopped = append(d.stopped, strings.Split(runs, ",")...)
+		*d.stopped = append(*d.stopped, strings.Split(runs, ",")...)
 	}
 }
 
@@ -174,16 +174,29 @@ func (d *debt) finish() (paidWhole bool) {
 }
 
 func (b *bank) newDebts(first, count uint64) (debts []*debt) {
+	ofDeposits := new([]string)
 	for seed := range count {
-		debts = append(debts, b.newDebt(first+seed))
+		d := b.newDebt(first + seed)
+		if d.stopped = new([]string); d.way == "deposits" {
+			d.stopped = ofDeposits
+		}
+		debts = append(debts, d)
 	}
 	return debts
 }
 
+// eachAtOnce takes the debts of deposits one by one, or they would be refused for each other's turns, and pay too little to show anything.
 func eachAtOnce(debts []*debt, do func(*debt)) {
 	var all sync.WaitGroup
+	var deposits sync.Mutex
 	for _, d := range debts {
-		all.Go(func() { do(d) })
+		all.Go(func() {
+			if d.way == "deposits" {
+				deposits.Lock()
+				defer deposits.Unlock()
+			}
+			do(d)
+		})
 	}
 	all.Wait()
 }

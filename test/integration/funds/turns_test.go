@@ -47,7 +47,7 @@ func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 	}
 	feed.AllKinds = true
 	harness.Must(t, read())
-	if got := fmt.Sprint(records); got != "map[north.files-of-deposits:2 north.files-of-deposits-BATCH:1 north.files-of-deposits-BATCH-turn:2 north.m:2]" {
+	if got := fmt.Sprint(records); got != "map[north.files-of-deposits:2 north.files-of-deposits-BATCH:1 north.files-of-deposits-BATCH-0:1 north.files-of-deposits-BATCH-turn:2 north.m:2]" {
 		t.Errorf("the reader got %s", got)
 	}
 }

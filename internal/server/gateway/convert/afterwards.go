@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/call"
@@ -86,7 +85,7 @@ func DecodeReversal(r *schema.Request, m reversing) error {
 
 // SpareDepositsRota is for a settler's request that can use a payout's key, which there would forge a cashier's turn, or keep it from ending.
 func SpareDepositsRota(r *schema.Request) error {
-	if strings.HasPrefix(r.Market, schema.DepositsRota) {
+	if schema.IsOfDepositFiles(r.Market) {
 		return fmt.Errorf("market %s is kept for the turns of files of deposits", r.Market)
 	}
 	return nil
