@@ -112,6 +112,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 **Speed**
 - [Slabs](slabs.md): requests and records cross the core as bytes. [What each step gained](slabs-measured.md).
 - [Garbage and cache misses](garbage.md): a book of 512 bytes, and memory that is used again.
+- [Beside the loop](beside-the-loop.md): what folds, searches and volumes cost a funded bet, and how little could be saved.
 - [CPU outside the core](outside-the-core.md): where each microsecond goes, and why the peak cannot reach 30.
 - [What the fixes cost](what-the-fixes-cost.md): little at the peak or in a region's loss, and a longer wait in an overload.
 - [What became of the bugs that were known at `2920495c`](what-became-of-the-known-bugs.md), with later finds and leads.
