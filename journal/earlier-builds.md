@@ -22,7 +22,7 @@ Only builds after `88e2db18` that were never released [misjudged a hold](bugs/a-
 | [A held stake passed for a debt](bugs/a-held-stake-passes-for-a-debt.md), so a request was rejected as frozen, or a deposit passed an exclusion or a limit | A statement has entries with a `debt`, which a refund then ends |
 | [The release of an older bet](bugs/a-release-makes-room-under-a-loss-limit.md) let bets past a loss limit | The limit's `used` went below zero with no payout, or a bet was accepted under a limit of 0 |
 | [A frozen customer's self-exclusion was rejected](bugs/a-frozen-customer-cannot-exclude-themselves.md), and their deposits went on | A statement has a rejected exclusion. Make it again |
-| A respelt copy of a file paid again, [after a salvage](bugs/a-salvage-lets-a-respelt-file-pay-twice.md) or [under a wrong total or batch](bugs/a-file-is-vouched-for-wrongly.md). A file [was mixed with its correction](bugs/a-file-and-its-correction-are-mixed.md), or paid [after `books resend` had failed](bugs/a-file-pays-once-a-resend-has-failed.md). Unreleased builds paid [a corrected id](bugs/a-corrected-id-is-paid-again.md) again, and [files that shared no turn](bugs/files-shared-no-turn.md), such as [an excerpt](bugs/a-long-file-takes-few-accounts-turns.md) or [an older command's](bugs/old-and-new-commands-share-no-turn.md) | Compare what each market or batch paid with the total that its maker intended |
+| A respelt copy of a file paid again, [after a salvage](bugs/a-salvage-lets-a-respelt-file-pay-twice.md) or [under a wrong total or batch](bugs/a-file-is-vouched-for-wrongly.md). A file [was mixed with its correction](bugs/a-file-and-its-correction-are-mixed.md), or paid [after a loss of its batch](bugs/a-loss-can-take-a-batchs-keys.md) or [after `books resend` had failed](bugs/a-file-pays-once-a-resend-has-failed.md). Unreleased builds paid [a corrected id](bugs/a-corrected-id-is-paid-again.md) again, and [files that shared no turn](bugs/files-shared-no-turn.md), such as [an excerpt](bugs/a-long-file-takes-few-accounts-turns.md) or [an older command's](bugs/old-and-new-commands-share-no-turn.md) | Compare what each market or batch paid with the total that its maker intended |
 | [A line that said `declined` or `withdraw` was deposited](bugs/a-declined-line-is-deposited.md) | Look in the columns `kind` and `outcome` of the files that you have paid |
 | [A file](bugs/a-void-takes-back-a-running-files-payouts.md) or [a single payout](bugs/a-reversed-payout-is-called-accepted.md) was reported as paid although it had been reversed | Run the command again, and it says so |
 | A CSV export that an earlier build had begun [lacked limits' values, exclusions' ends and reversals' payouts](bugs/an-export-drops-what-it-has-no-column-for.md) | Its header has no `payout_request_id`. Export again into a new file |
