@@ -13,7 +13,8 @@ No node mends it, since none has those entries, and nodes delete nothing. At `88
 None was tried. A generation's summary could name the heads that its salvage gave up, or the refusal could name the file, and say that it lies before the salvage.
 
 ## Test
-`TestStoresThatHangForgetAndLie`, in that seed. It goes on with the doubt given up, and still requires every record.
+`TestARottenPieceThatWasGivenUpHoldsUpNoRestore` builds such a store by hand. It goes on with the doubt given up, and still requires every entry.
+The mark was at first on that seed, which stopped missing when the timings were dealt anew again. `TestStoresThatHangForgetAndLie` now excuses no seed, so a later change may bring this bug back there.
 
 ## Cost
 One more flag for the operator, who may think that bets were lost.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
@@ -44,16 +42,10 @@ func TestStoresThatHangForgetAndLie(t *testing.T) {
 			if a.c.violation != nil {
 				t.Fatal(a.c.violation)
 			}
-			if seed == rottenGivenUpPiece {
-				a.known = knownissue.Open(t, "a-rotten-piece-that-was-given-up-holds-up-a-restore")
-			}
 			a.requireWhole()
 		})
 	}
 }
-
-// rottenGivenUpPiece is the seed in which a store keeps a piece of a history that a salvage gave up, and that piece rots.
-const rottenGivenUpPiece = 42
 
 // archives has dice of its own, and a clock that runs an Interval for each tick.
 type archives struct {
@@ -64,7 +56,6 @@ type archives struct {
 	stores    [2]*archivetest.Store // North's and South's.
 	archivers map[*process]*archive.Archiver
 	calm      bool
-	known     *knownissue.Issue // Nil in all but one seed.
 }
 
 func (a *archives) tick() {
@@ -107,11 +98,12 @@ func (a *archives) harm(s *archivetest.Store) {
 }
 
 // read returns the points of each shard's entries in a store.
-func (a *archives) read(s *archivetest.Store, givenUp ...string) ([][]shardlog.Point, error) {
+func (a *archives) read(s *archivetest.Store) ([][]shardlog.Point, error) {
 	contents, err := archive.Inspect(a.Context(), "the store", s)
 	if err != nil {
 		return nil, err
 	}
+	var givenUp []string
 	for g := range a.c.histories { // After a schism, only the operator can say which side was given up.
 		if g != a.c.plan.Generation && !a.c.plan.DescendsFrom(g) {
 			givenUp = append(givenUp, g.String())
@@ -150,10 +142,6 @@ func (a *archives) requireWhole() {
 	a.c.runFor(3 * time.Second)
 	for i, s := range a.stores {
 		logs, err := a.read(s)
-		if refusal, ok := errors.AsType[copies.Refusal](err); ok && a.known != nil {
-			a.known.Miss(len(refusal) == 1 && errors.Is(err, archive.ErrDamaged), "store %d: %v", i, err)
-			logs, err = a.read(s, refusal[0].Name) // Nothing may be missing all the same.
-		}
 		if err != nil {
 			a.Fatalf("store %d: %v", i, err)
 		}

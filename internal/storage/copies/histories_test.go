@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
@@ -244,5 +245,21 @@ func TestAReceiptShowsThatADamagedFileIsOfAHistoryThatWasGivenUp(t *testing.T) {
 		if log, names, err := restoreDespite(s); err != nil || !volumetest.Same(log, second.entries) || !slices.Equal(names, want) {
 			t.Errorf("with a receipt for %d entries, and without %v, it keeps %d: %v", claimed, names, len(log), err)
 		}
+	}
+}
+
+// The salvage gave up entry 11, and no receipt ends there. The store has the whole of the history that was kept.
+func TestARottenPieceThatWasGivenUpHoldsUpNoRestore(t *testing.T) {
+	known := knownissue.Open(t, "a-rotten-piece-that-was-given-up-holds-up-a-restore")
+	first := founded(11)
+	second := first.salvaged(2, 10, 20)
+	s := newStore("s").with(first, 0, 5, 11).with(second, 5, 30).claiming(second, 30)
+	clear(s.files[1].content)
+	log, names, err := restoreDespite(s)
+	if err != nil || !volumetest.Same(log, second.entries) {
+		t.Fatalf("without %v, it keeps %d entries: %v", names, len(log), err)
+	}
+	if len(names) > 0 {
+		known.Miss(slices.Equal(names, []string{busy.String() + ":31-"}), "the operator must give up %v", names)
 	}
 }
