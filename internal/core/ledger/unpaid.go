@@ -3,7 +3,7 @@ package ledger
 import "github.com/kestrel-odds/homeward/internal/core/schema"
 
 // Doomed reports whether a bet can never be accepted, as far as memory and the applied entries show. Neither ground passes with time.
-func (l *Ledger) Doomed(bet *schema.Request, now schema.Micros) bool {
+func Doomed(l *Ledger, bet *schema.Request, now schema.Micros) bool {
 	if bet.LateAt(now) {
 		return true
 	}
@@ -13,7 +13,7 @@ func (l *Ledger) Doomed(bet *schema.Request, now schema.Micros) bool {
 
 // JudgeUnpaid returns the verdict that stands in for a debit's, if a funded bet is late or its market has closed. Its reason is
 // the one that a plain bet would get, and its stamp has only the account's shard: the record depends on nothing there.
-func (d *Draft) JudgeUnpaid(bet *schema.Request, now schema.Micros) (_ schema.Verdict, doomed bool) {
+func JudgeUnpaid(d *Draft, bet *schema.Request, now schema.Micros) (_ schema.Verdict, doomed bool) {
 	m := d.market(d.book(bet.Market))
 	if !bet.LateAt(now) && m.status != schema.Closed {
 		return schema.Verdict{}, false

@@ -2,6 +2,7 @@ package service
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -19,14 +20,14 @@ import (
 // An older one would tell a bettor that their own terms were in conflict.
 const unpaidSince protocol.Version = 15
 
-func (c *calls) looksDoomed(bet *schema.Request) bool {
-	return c.ledger.Doomed(bet, c.host.wall()) && speaks(c, unpaidSince)
+func looksDoomed(c *calls, bet *schema.Request) bool {
+	return ledger.Doomed(c.ledger, bet, c.host.wall()) && speaks(c, unpaidSince)
 }
 
 // judgeUnpaid returns a copy of a doomed bet that is ready to be decided. The call keeps no verdict, since the next owner may judge
 // otherwise. The time may not be agreed, but then clockIsAgreed refuses any bet that has a notAfter.
-func (sv *Service) judgeUnpaid(bet *schema.Request) (unpaid schema.Request, doomed bool) {
-	verdict, doomed := sv.draft.JudgeUnpaid(bet, sv.intakeNow().now)
+func judgeUnpaid(sv *Service, bet *schema.Request) (unpaid schema.Request, doomed bool) {
+	verdict, doomed := ledger.JudgeUnpaid(sv.draft, bet, sv.intakeNow().now)
 	if !doomed || before(sv, unpaidSince) {
 		return unpaid, false
 	}

@@ -34,14 +34,14 @@ func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 		sv.tenure.ExpectCalls(from)
 		return nil
 	}
-	if unpaid, doomed := sv.judgeUnpaid(bet); doomed {
+	if unpaid, doomed := judgeUnpaid(sv, bet); doomed {
 		return sv.decide(&unpaid, from)
 	}
 	debit := bet.DebitRequest(here)
 	if why := sv.whyNot(bet); why != nil {
 		return why
 	} else if !sv.staysHere(bet) {
-		sv.consultFor(bet, from)
+		consultFor(sv, bet, from)
 		return nil
 	} else if why := sv.whyNot(&debit); why != nil {
 		return why
@@ -49,7 +49,7 @@ func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 	var earlier schema.Record
 	_, presence, _ := sv.ledger.FindPosting(&debit, &earlier)
 	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) {
-		sv.consultFor(bet, from)
+		consultFor(sv, bet, from)
 		return nil
 	}
 	// Only a copy gets the verdict. The call may outlive this epoch, and the debit may not.
@@ -59,7 +59,7 @@ func (sv *Service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 }
 
 // consultFor has the owner ask for the debit of a bet whose call waits at from.
-func (sv *Service) consultFor(bet *schema.Request, from topology.NodeID) {
+func consultFor(sv *Service, bet *schema.Request, from topology.NodeID) {
 	q := new(queued)
 	q.read(SlabOf(&call.Call{Request: *bet}).At(0), sv.now.Mono)
 	q.from = from
