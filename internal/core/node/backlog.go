@@ -7,6 +7,7 @@ func (n *Node) Backlog(count func(what string, n int)) {
 	count("writes that wait to share a sync", len(n.held.writes))
 	count("relayed calls", n.relay.calls.Len())
 	count("relayed calls to repeat", n.relay.repeats.Len())
+	count("groups of calls that were relayed here", len(n.guests))
 	count("replicas to serve", len(n.scheduler.dirty))
 	count("calls that the pacer has counted", n.pacer.calls)
 	count("timers", len(n.asker.timers))

@@ -86,7 +86,10 @@ func (n *Node) reply(r *call.Reply) {
 	case remoteCaller:
 		if to := topology.NodeID(caller); to == n.cfg.Self {
 			replyToRelayed(n, to, r)
-		} else if !isNotice || n.registrar.protocolInForce() >= shard.AsideSince {
+		} else if !isNotice {
+			n.guests.dismiss(to, r.Tag)
+			n.out.Outbox.addAnswer(to, r.Tag, &r.Answer)
+		} else if n.registrar.protocolInForce() >= shard.AsideSince {
 			n.out.Outbox.addAnswer(to, r.Tag, &r.Answer)
 		}
 	case errandCaller:
