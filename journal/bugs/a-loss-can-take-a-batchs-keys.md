@@ -29,4 +29,4 @@ Restore a backup from before the file. In one history, the batch `may` paid `cra
 `TestADepositThatSurvivesALossKeepsItsBatch` and `TestAFileThatIsRunAgainAfterALossHasItsBatchBack` pass. `TestACorrectedIdIsRefusedAfterALossOfItsBatch` is expected to fail.
 
 ## Cost
-A batch has twice the records, once protocol 15 is in force.
+A batch has twice the records, once protocol 15 is in force. 100,000 deposits to new accounts took 6.2, 7.9 and 7.9 s, against 5.3, 6.2 and 6.4 s with `88e2db18`. The runs were alternated, with one node a region and the command on two cores.
