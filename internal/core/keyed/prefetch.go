@@ -23,6 +23,12 @@ func AddFirst[T any](p *Prefetcher, item *T, size uintptr) {
 	}
 }
 
+// AddAll asks for every cache line of *item, which may begin anywhere in one.
+func AddAll[T any](p *Prefetcher, item *T) {
+	AddFirst(p, item, unsafe.Sizeof(*item))
+	p.Add((*byte)(unsafe.Add(unsafe.Pointer(item), unsafe.Sizeof(*item)-1)))
+}
+
 // Load loads the lines that have been asked for.
 func (p *Prefetcher) Load() {
 	var sum byte

@@ -1,7 +1,5 @@
 package keyed
 
-import "unsafe"
-
 // Queue is a queue whose items can also be found by hash. They are numbered from 1
 // in order of arrival. The zero value is empty. It grows as needed, and its users bound it.
 //
@@ -11,7 +9,6 @@ type Queue[T any] struct {
 	ring           []slot[T] // Its length is zero or a power of two.
 	heads          []head    // headsPerSlot for each of those.
 	popped, pushed uint64
-	touched        uint64 // See Prefetch.
 }
 
 type slot[T any] struct {
@@ -109,43 +106,24 @@ func (q *Queue[T]) follow(n, hash uint64) uint64 {
 	return 0
 }
 
-// Prefetch brings into the processor's cache the heads that Push and Find will need for
-// some hashes. The loop is short enough for many cache misses to overlap. Go has no
-// prefetch instruction, so the loads are kept alive by storing their sum.
-func (q *Queue[T]) Prefetch(hashes []uint64) {
-	if len(q.heads) == 0 {
-		return
+// Prefetch asks for the heads that Push and Find will need for some hashes.
+func (q *Queue[T]) Prefetch(p *Prefetcher, hashes []uint64) {
+	for i := 0; len(q.heads) > 0 && i < len(hashes); i++ {
+		AddFirst(p, q.head(hashes[i]), 1)
 	}
-	var sum head
-	for _, hash := range hashes {
-		sum += *q.head(hash)
-	}
-	q.touched = uint64(sum)
 }
 
-// PrefetchItems is Prefetch for hashes that are likely to be found. It fetches their items
-// too: first the start of each chain, and then the whole of what Find will return.
-func (q *Queue[T]) PrefetchItems(hashes []uint64) {
+// PrefetchItems loads those heads, and then the newest item of each chain that may have its hash.
+func (q *Queue[T]) PrefetchItems(p *Prefetcher, hashes []uint64) {
 	if q.Len() == 0 {
 		return
 	}
-	q.Prefetch(hashes)
-	var sum uint64
+	q.Prefetch(p, hashes)
+	p.Load()
 	for _, hash := range hashes {
-		sum += q.slot(q.head(hash).newest()).hash
+		if h := *q.head(hash); h&hintOf(hash) != 0 {
+			AddAll(p, q.slot(h.newest()))
+		}
 	}
-	for _, hash := range hashes {
-		sum += touch(q.slot(q.Find(hash)))
-	}
-	q.touched = sum
-}
-
-// touch reads a byte from each cache line of *p.
-func touch[T any](p *T) uint64 {
-	bytes := unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p))
-	sum := bytes[len(bytes)-1]
-	for i := 0; i < len(bytes); i += cacheLine {
-		sum += bytes[i]
-	}
-	return uint64(sum)
+	p.Load()
 }

@@ -45,7 +45,7 @@ func expect(t *testing.T, q *Queue[uint64], hashes []uint64, popped int, hash ui
 			want = append(want, uint64(n))
 		}
 	}
-	q.PrefetchItems([]uint64{hash})
+	q.PrefetchItems(new(Prefetcher), []uint64{hash})
 	for n := q.Find(hash); n != 0; n = q.Before(n) {
 		got = append(got, *q.At(n))
 	}

@@ -7,10 +7,9 @@ import "iter"
 type Table[T any] struct {
 	cells []cell[T] // Its length is zero or a power of two, and at most half are in use.
 	// old has the items that have yet to move, since a large table was resized. Each change moves a few, so none takes long.
-	old     []cell[T]
-	moved   int // Its cells before this one are empty.
-	used    int
-	touched uint64 // See Queue.Prefetch.
+	old   []cell[T]
+	moved int // Its cells before this one are empty.
+	used  int
 }
 
 type cell[T any] struct {
@@ -124,21 +123,13 @@ func (t *Table[T]) All() iter.Seq[*T] {
 	}
 }
 
-// Prefetch brings into the processor's cache the first cell for each hash.
-func (t *Table[T]) Prefetch(hashes []uint64) {
-	if t.used == 0 {
-		return
-	}
-	var sum uint64
-	for _, hash := range hashes {
-		sum += t.cells[t.wrap(hash)].hash
-	}
-	if old := t.old; old != nil {
-		for _, hash := range hashes {
-			sum += old[hash&uint64(len(old)-1)].hash
+// Prefetch asks for the first cell for each hash.
+func (t *Table[T]) Prefetch(p *Prefetcher, hashes []uint64) {
+	for _, cells := range [...][]cell[T]{t.cells, t.old} {
+		for i := 0; len(cells) > 0 && i < len(hashes); i++ {
+			AddFirst(p, &cells[hashes[i]&uint64(len(cells)-1)], 1)
 		}
 	}
-	t.touched = sum
 }
 
 // Guess stores in items the first item under each hash, or nil if there is none.
@@ -149,7 +140,6 @@ func (t *Table[T]) Guess(hashes []uint64, items []*T) {
 		clear(items)
 		return
 	}
-	t.Prefetch(hashes)
 	for n, hash := range hashes {
 		// Only changes move items, so a table that has stopped growing may have half of them in the old cells for ever.
 		if items[n] = firstUnder(hash, t.cells); items[n] == nil && t.old != nil {

@@ -93,6 +93,7 @@ func TestATableThatStoppedGrowingHalfMovedStillGuessesEveryItem(t *testing.T) {
 		t.Fatal("every item has moved")
 	}
 	guesses := make([]*uint64, len(hashes))
+	table.Prefetch(new(Prefetcher), hashes)
 	table.Guess(hashes, guesses)
 	for i, guess := range guesses {
 		if guess != &hashes[i] {

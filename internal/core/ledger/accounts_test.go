@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/keyed"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -56,8 +55,8 @@ func TestOpeningAccountsNeverAllocatesInProportionToThem(t *testing.T) {
 // BenchmarkFindAccount looks up a group of accounts at random, among a shard's share of 100 million.
 func BenchmarkFindAccount(b *testing.B) {
 	const n = 8_400_000
-	var as accounts
-	var p keyed.Prefetcher
+	l := new(Ledger)
+	as := &l.Funds.accounts
 	for i := range n {
 		as.open(fmt.Sprint("north.a", i))
 	}
@@ -67,7 +66,8 @@ func BenchmarkFindAccount(b *testing.B) {
 	}
 	for i := 0; b.Loop(); i = (i + 1) % len(ids) {
 		if i%GroupSize == 0 {
-			as.prefetch(&p, ids[i:i+GroupSize])
+			l.group.accounts = append(l.group.accounts, ids[i:i+GroupSize]...)
+			prefetchGroup(l, 0, true)
 		}
 		as.get(ids[i])
 	}

@@ -35,7 +35,7 @@ func prefetched(books *ledger.Ledger, calls []queued) iter.Seq2[int, *queued] {
 
 // prefetch loads what take will need for the hashes of up to ledger.GroupSize keys.
 func (w *waiting) prefetch(p *keyed.Prefetcher, hashes []uint64) {
-	w.calls.PrefetchItems(hashes)
+	w.calls.PrefetchItems(p, hashes)
 	refs := make([]call.Ref, 0, ledger.GroupSize)
 	for _, hash := range hashes {
 		if n := w.calls.Find(hash); n != 0 && w.calls.At(n).Slab != nil {
