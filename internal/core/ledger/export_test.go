@@ -24,3 +24,5 @@ func (f *Funds) SetReconciling(on bool) {
 	f.beginLoss()
 	f.reconciling = on
 }
+
+func (l *Ledger) TotalsAreWhole(market string) bool { return l.bookOf(market).totals.whole }
