@@ -2,6 +2,7 @@ package line
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -434,4 +435,28 @@ func TestALineThatClosesSoonAnswersAllThatWaits(t *testing.T) {
 	last := m.run(time.Second, bets(500))
 	m.drain()
 	wantAll(t, last, usualPath)
+}
+
+func TestOnlyWritesThatWaitedForOverARoundTripLeaveAsDelayed(t *testing.T) {
+	for wait, want := range map[time.Duration]bool{usualPath: false, usualPath + ms: true} {
+		l := New(1)
+		l.SetWays(func(int) Way { return Way{Owner: 1, Path: usualPath} })
+		for range 2 * unproven {
+			l.Join(&call.Call{Request: schema.Request{Op: schema.Place, Key: schema.Key{Market: "north.m"}}}, call.Label{Class: call.Class{Priority: call.Ordinary}}, false)
+		}
+		var replies []call.Reply
+		for _, slab := range l.Advance(0, nil, nil) {
+			if slab.Delayed {
+				t.Fatal("a write that did not wait is delayed")
+			}
+			for ref := range slab.All() {
+				replies = append(replies, call.Reply{Ticket: ref.Ticket()})
+			}
+		}
+		l.Answered(wait, replies)
+		later := l.Advance(wait, nil, nil)
+		if len(later) == 0 || slices.ContainsFunc(later, func(s *call.Slab) bool { return s.Delayed != want }) {
+			t.Errorf("after %v, %d slabs leave, and want all to be delayed: %v", wait, len(later), want)
+		}
+	}
 }

@@ -29,7 +29,7 @@ func (n *Node) routeAll(slabs []*call.Slab) {
 // route takes a slab to a replica that can answer its calls, here or on another node.
 func (n *Node) route(slab *call.Slab, arrivedAt lease.Instant) {
 	route := &n.router.routes[slab.Slot]
-	switch to := route.to(slab.Reach); {
+	switch to := route.takerOf(slab); {
 	case slab.Reach == call.TellOwner:
 		tellOwner(n, to, slab)
 	case n.refuseIfAbsent(slab):

@@ -3,11 +3,14 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -295,4 +298,59 @@ func TestCallsAvoidANodeThatIsLeaving(t *testing.T) {
 	r.beats[s1], r.beats[s2] = leaving, inRole(shard.Following)
 	r.run(tickEvery)
 	r.want("bets go to", r.status.Routes[0].Nearest, s2)
+}
+
+func TestOnlyTheDelayedFundedBetsOfABusyMarketGoToItsOwnersNeighbour(t *testing.T) {
+	type options = []option
+	for name, c := range map[string]struct {
+		self   topology.NodeID
+		change func(*call.Label, options)
+		want   topology.NodeID
+	}{
+		"from the owner":            {n1, func(*call.Label, options) {}, n2},
+		"from the neighbour":        {n2, func(*call.Label, options) {}, n2},
+		"from a third node":         {n3, func(*call.Label, options) {}, n2},
+		"from the other region":     {s3, func(*call.Label, options) {}, s1},
+		"from one that is rebuilt":  {s3, func(_ *call.Label, o options) { o[2].role = shard.Rebuilding }, n2},
+		"in the calm":               {n1, func(l *call.Label, _ options) { l.Delayed = false }, n1},
+		"on a quiet market":         {n3, func(l *call.Label, _ options) { l.Busy = false }, n1},
+		"plain":                     {n3, func(l *call.Label, _ options) { l.Unpaid = false }, n1},
+		"of a doubted token":        {n1, func(l *call.Label, _ options) { l.Doubted = true }, n1},
+		"the neighbour is behind":   {n1, func(_ *call.Label, o options) { o[1].role = shard.Behind }, n1},
+		"the neighbour is slow":     {n1, func(_ *call.Label, o options) { o[1].slow = true }, n1},
+		"it has stepped aside":      {n1, func(_ *call.Label, o options) { o[1].aside = true }, n1},
+		"the way to it is narrow":   {n1, func(_ *call.Label, o options) { o[1].congested = true }, n1},
+		"the neighbour is stopping": {n1, func(_ *call.Label, o options) { o[1].staying = false }, n1},
+	} {
+		at := func(n topology.NodeID, role shard.Role) option {
+			return option{node: n, replicaState: replicaState{role: role, epoch: 1}, staying: true}
+		}
+		replicas := options{at(n1, shard.Owning), at(n2, shard.Following), at(s1, shard.Following)}
+		slab := &call.Slab{Label: call.Label{Class: call.Class{Reach: call.Nearest, Busy: true, Unpaid: true}, Delayed: true}}
+		c.change(&slab.Label, replicas)
+		if r := plan(c.self, 0, replicas); r.takerOf(slab) != c.want {
+			t.Errorf("%s: they go to %v, want %v", name, r.takerOf(slab), c.want)
+		}
+	}
+}
+
+func TestABetThatItsOwnerLeavesToTheNeighbourIsAnsweredOnce(t *testing.T) {
+	for delayed, want := range map[bool]string{false: "[]", true: "[north-2]"} {
+		c := newRigs(t)
+		owner := c[0]
+		owner.offer(1)
+		key := callsIn(owner.events.Slabs[0])[0].Request.Key
+		key.Account = "south.ana"
+		bet := schema.Request{Op: schema.Place, Key: key, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 1}}
+		owner.events.Slabs = owner.sort([]call.Call{{Request: bet}})
+		owner.events.Slabs[0].Busy, owner.events.Slabs[0].Delayed = true, delayed
+		owner.turn(tickEvery)
+		owner.want("the bet was relayed to", owner.gotOne(func(f *Frame) bool {
+			return slices.ContainsFunc(f.Calls, func(c RelayedCall) bool { return c.Request().Op == schema.Place })
+		}), want)
+		c.run(relayAgainAfter / 2)
+		if len(owner.replies) != 1 || owner.replies[0].Answer.Code != call.OK {
+			t.Errorf("delayed %v: the answers are %+v", delayed, owner.replies)
+		}
+	}
 }
