@@ -103,7 +103,10 @@ func (s *Sorter) emptySlabs() []Slab {
 		all.bytes += s.bins[i].bytes
 	}
 	slabs, data, starts := make([]Slab, len(s.bins)), make([]byte, all.bytes), make([]uint32, len(s.calls))
-	stubs := slices.Grow([]stub(nil), all.stubs)[:all.stubs]
+	var stubs []stub
+	if all.stubs > 0 {
+		stubs = make([]stub, all.stubs)
+	}
 	for i, b := range s.bins {
 		slabs[i] = Slab{b.label, data[:0:b.bytes], starts[:0:b.calls], stubs[:0:b.stubs]}
 		data, starts, stubs = data[b.bytes:], starts[b.calls:], stubs[b.stubs:]

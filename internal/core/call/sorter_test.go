@@ -80,13 +80,13 @@ func TestASorterLeavesASlabAloneOnceItIsTaken(t *testing.T) {
 
 func TestASorterAllocatesNoMoreForManySlabsThanForOneCall(t *testing.T) {
 	var s Sorter
-	c := betCall(1)
+	c, slabs := betCall(1), make([]*Slab, 0, 100)
 	allocations := func(calls int) float64 {
 		return testing.AllocsPerRun(10, func() {
 			for n := range calls {
 				s.Add(Label{Slot: n % 100}, &c)
 			}
-			s.Take()
+			slabs = s.AppendTo(slabs[:0])
 		})
 	}
 	if few, many := allocations(1), allocations(MaxSlab); many > few {
