@@ -54,7 +54,8 @@ Two runs exclude each other only if they write to one place that both can name. 
 | Accounts' rotas for short files, and one for long files, each reading the other's | No | Two mechanisms. It needs a store after one long file, and nodes would have to refuse the released command |
 | A rota for each day | No | A paused or killed run outlasts its day, so the old ones must be read |
 | A new rota after each turn, numbered by an account's count of entries | No | It needs no store, but any bettor's rejected debit moves that count, and nodes would have to refuse the released command |
-| The one rota, whose links a thin index keeps | Yes | Chosen. It deletes the sample and the giving way, and needs a store only to read the last turn |
+| The one rota, whose links a thin index keeps | Yes | Undone: [`88e2db18` cannot thin that index again](bugs/going-back-breaks-the-rota.md) |
+| The one rota, as released | Yes | Chosen. It deletes the sample and the giving way, and needs a store once its first turn is evicted |
 
 ## When to decide again
 

@@ -11,7 +11,7 @@ import (
 
 // An index may thin its oldest part, since volumes have tables of their own keys. It then keeps only:
 //
-//   - The links of the markets that are resident at the end of that part, and of schema.DepositsRota, which gets new keys for ever.
+//   - The links of the markets that are resident at the end of that part.
 //   - The links whose tags are lasting: those of deposits, withdrawals and changes of accounts, and statements' anchors.
 //   - For each other market, a pointer: the span of entries in which its links have gone.
 //   - That market's row, unless its few records all lie in that span, and can be added up again.
@@ -44,8 +44,7 @@ func NewThinning(salt, ignoredHashBits uint64, states []State, few int, after ui
 
 func residentAfter(states []State) (map[string]uint64, error) {
 	saved, err := readWithoutAccounts(states)
-	ids := make(map[string]uint64, len(saved.markets)+1)
-	ids[schema.DepositsRota] = 0
+	ids := make(map[string]uint64, len(saved.markets))
 	for _, listed := range saved.markets {
 		s := listed.decode()
 		ids[s.id] = s.first

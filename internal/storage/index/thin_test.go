@@ -221,20 +221,16 @@ func TestWhatIsNewNeedsNoVolume(t *testing.T) {
 	}
 }
 
-func TestANewMarkOnTheRotaOfDepositsNeedsNoVolume(t *testing.T) {
-	mark := func(n int) schema.Request {
-		return schema.Request{Op: schema.Resolve, Key: schema.Key{Tagged: schema.KindPayout, Market: schema.DepositsRota, Account: "homeward", RequestID: fmt.Sprint(n)}}
-	}
+// A node may go back to 88e2db18 and thin again. That drops the links of any market that is not resident, and writes no pointer for a row that was thinned before.
+func TestTheRotaOfDepositsIsThinnedLikeAnyMarket(t *testing.T) {
+	mark := schema.Request{Op: schema.Resolve, Key: schema.Key{Tagged: schema.KindPayout, Market: schema.DepositsRota, Account: "homeward", RequestID: "ask"}}
 	o := newThinOwner(t, nil)
-	first := o.send(mark(1))
+	first := o.send(mark)
+	o.age()
 	o.down = allEntries
-	for n := 2; n < 5; n++ {
-		o.age()
-		if next := o.send(mark(n)); next.Position != uint64(n) {
-			t.Errorf("mark %d got %+v", n, next)
-		}
-	}
-	o.retry(mark(1), first)
+	o.undecided(mark)
+	o.down = ledger.Span{}
+	o.retry(mark, first)
 }
 
 func TestAFailedReadNeverMeansAbsent(t *testing.T) {

@@ -254,9 +254,7 @@ func TestNoCommandCallsAReversedPayoutAccepted(t *testing.T) {
 	}
 }
 
-// depositWithoutStores pays a file with a number for an id, and waits until that has been evicted.
-// It gives outage the function that takes the stores away, and then runs another such file, for a new account.
-func depositWithoutStores(t *testing.T, patience time.Duration, outage func(b *bank, begin func())) error {
+func TestAFileOfDepositsToNewAccountsNeedsNoStore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for volumes to be evicted")
 	}
@@ -273,26 +271,15 @@ func depositWithoutStores(t *testing.T, patience time.Duration, outage func(b *b
 		stubs, _ := filepath.Glob(filepath.Join(b.Dir, "*-1", "data", "shard-volumes", "north-0", "*.stub"))
 		return harness.Expect(len(stubs) >= 6, "there are %d stubs", len(stubs))
 	})
-	outage(b, sync.OnceFunc(func() { harness.Must(t, os.Rename(stores, stores+"-away")) }))
+	harness.Must(t, os.Rename(stores, stores+"-away"))
 	for _, node := range []string{"north-1", "south-1"} { // So that nothing is left in their caches.
 		b.Fault("kill", node)
 		b.Fault("start", node)
 	}
 	b.accept(client.Deposit{Account: "north.single", RequestID: "880003", Amount: 100})
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	return b.pay(ctx, "deposits", "last", []line{{"north.bo", "880004", 100}}, 100, payments.Queueing{}, quietly)
-}
-
-// The stores go during the check of the file between, so that its marks cannot have been evicted.
-func TestAFileOfDepositsNeedsNoStoreForTheTurnsBeforeTheLast(t *testing.T) {
-	harness.Must(t, depositWithoutStores(t, time.Hour, func(b *bank, begin func()) {
-		harness.Must(t, b.depositIn("between", "880002", func(payments.Progress) { begin() }, "north.cy"))
-	}))
-}
-
-func TestAFileOfDepositsToNewAccountsNeedsNoStore(t *testing.T) {
-	err := depositWithoutStores(t, 30*time.Second, func(_ *bank, begin func()) { begin() })
+	err := b.pay(ctx, "deposits", "last", []line{{"north.bo", "880004", 100}}, 100, payments.Queueing{}, quietly)
 	known := knownissue.Open(t, "a-file-of-deposits-needs-a-store")
 	if err != nil {
 		known.Miss(strings.Contains(err.Error(), "nothing was sent") && strings.Contains(err.Error(), "archive"), "the file ended with %v", err)
