@@ -24,14 +24,15 @@ const (
 	fullMonths = `january february march april august september october november december june july januari februari maart juni juli augustus
 		augusti oktober dezember desember marts mars janvier fevrier avril juin juillet aout septembre octobre novembre decembre enero febrero marzo abril
 		mayo junio julio agosto septiembre octubre noviembre diciembre gennaio febbraio aprile maggio giugno luglio settembre ottobre dicembre janeiro
-		fevereiro marco maio junho julho setembro outubro novembro dezembro tammi helmi maalis huhti touko elokuu syys loka marras joulu`
+		fevereiro marco maio junho julho setembro outubro novembro dezembro tammi helmi maalis huhti touko elokuu syys loka marras joulu
+		stycznia lutego marca kwietnia maja czerwca lipca sierpnia listopada grudnia`
 	truths = `true|false|waar|onwaar|wahr|falsch|vrai|faux|verdadero|verdadeiro|vero|falso|sant|sann|usann|sand|falskt?|tosi|prawda|(ne)?pravda|igaz|hamis`
-	// weekdays may end a date, cut to two letters or more.
+	// weekdays may begin or end a date, cut to two letters or more.
 	weekdays = `monday tuesday wednesday thursday friday saturday sunday maandag dinsdag woensdag donderdag vrijdag zaterdag zondag montag dienstag
 		mittwoch donnerstag freitag samstag sonntag mandag tirsdag tisdag onsdag torsdag fredag lundi mardi mercredi jeudi vendredi samedi dimanche lunes
 		martes miercoles jueves viernes sabado domingo lunedi martedi mercoledi giovedi venerdi sabato domenica segunda terca quarta quinta sexta luni marti
 		miercuri joi vineri duminica maanantai tiistai keskiviikko torstai perjantai lauantai sunnuntai poniedzialek wtorek czwartek pt sobota niedziela st
-		nedele pazartesi pzt persembe cumartesi cmt senin selasa rabu kamis jumat sabtu minggu isnin khamis ahad`
+		nedele pazartesi pzt persembe cumartesi cmt senin selasa rabu kamis jumat sabtu minggu isnin khamis ahad utery ctvrtek utorok lordag sondag`
 )
 
 var (
@@ -41,6 +42,8 @@ var (
 	wordyValue = regexp.MustCompile(`^(-?[\d.]+e-?[\d.]+-?|([-:.]+[a-z]{0,3}\d+)+|[a-z]{1,3}\.?\d+\.\d\d|` + truths + `)$`)
 	// withClock has a time of day, where the letters t, z, a and p are no words. In 64829a55 they are.
 	withClock = regexp.MustCompile(`:\d|^\d{1,4}[-.]\w+[-.]\d{1,4}t\d|^\d{6,8}t\d{4,6}z?$`)
+	// withDay has a date in digits, beside which a weekday is no word, as in fri2027-03-12.
+	withDay = regexp.MustCompile(`(^|\D)\d{1,6}[-.]\d{1,2}[-.]`)
 	// beyondYears has more digits than a spreadsheet takes for a year, so a month's name in it is only a word, as in SET-00012345.
 	beyondYears = regexp.MustCompile(`\d{7}`)
 	// priced is text, unless its letters are the spreadsheet's own currency, as RM is in Malaysia.
@@ -69,16 +72,21 @@ func isValue(name string) bool {
 	if name = strings.ToLower(name); isDigits(name) || wordyValue.MatchString(name) {
 		return true
 	}
-	afterMonth := false
+	hasMonth, hasWeekday := false, false
 	for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return r < 'a' || r > 'z' }) {
 		ofTime := word == "am" || word == "pm" || slices.Contains([]string{"t", "z", "a", "p"}, word) && withClock.MatchString(name)
 		switch {
 		case isMonth[word] && !beyondYears.MatchString(name):
-			afterMonth = true
-		case isWeekday[word] && afterMonth, ofTime && name[0] <= '9':
+			hasMonth = true
+		case isWeekday[word]:
+			hasWeekday = true
+		case ofTime && name[0] <= '9':
 		default:
 			return false
 		}
+	}
+	if hasWeekday && !hasMonth && !withDay.MatchString(name) {
+		return false
 	}
 	return strings.ContainsAny(name, "0123456789") && !neverValue.MatchString(name)
 }

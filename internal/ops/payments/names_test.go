@@ -24,6 +24,11 @@ var spellings = map[string][]string{
 	"999999999999999999":          {"1000000000000000000", "999999999999999000"},
 	"000000000000000000000012345": {"12345"},
 	"3-12":                        {"12-Mar", "12-mrt", "2027-03-12", "46458", "03.12.2027", "3-12-27"},
+	"2027-03-12-fri":              {"2027-03-12", "46458"},
+	"fri2027-03-12":               {"46458"},
+	"fri12-mar-2027":              {"46458"},
+	"do12.03.":                    {"46458"},
+	"lipca-12":                    {"46580"},
 	"sept2":                       {"02-Sep", "Sep-02"},
 	"okt-1":                       {"01-okt", "okt-27", "46661"},
 	"mrt3":                        {"46449"},
@@ -103,7 +108,7 @@ func TestOrdinaryReferencesArePaid(t *testing.T) {
 			return fmt.Sprintf("%08x-%04x-4%03x-8%03x-%012x", dice.Uint32(), dice.IntN(1<<16), dice.IntN(1<<12), dice.IntN(1<<12), dice.Int64N(1<<48))
 		},
 	}
-	for _, format := range []string{"%d", "win-%d", "fee-%d", "bet%d", "%d-win", "market-%d", "pi_3N%dxQ", "INV-2027-%06d", "2027-%06d", "day-2027-03-12-%d", "w:%d", "r%d"} {
+	for _, format := range []string{"%d", "win-%d", "fee-%d", "bet%d", "%d-win", "market-%d", "pi_3N%dxQ", "INV-2027-%06d", "2027-%06d", "day-2027-03-12-%d", "w:%d", "sat-%d", "FR-2027-%d", "r%d"} {
 		makers[format] = func(n int) string { return fmt.Sprintf(format, n) }
 	}
 	for name, idOf := range makers {
