@@ -22,7 +22,7 @@ Only builds after `88e2db18` that were never released [misjudged a hold](bugs/a-
 | [A held stake passed for a debt](bugs/a-held-stake-passes-for-a-debt.md), so a request was rejected as frozen, or a deposit passed an exclusion or a limit | A statement has entries with a `debt`, which a refund then ends |
 | [The release of an older bet](bugs/a-release-makes-room-under-a-loss-limit.md) let bets past a loss limit | The limit's `used` went below zero with no payout, or a bet was accepted under a limit of 0 |
 | [A frozen customer's self-exclusion was rejected](bugs/a-frozen-customer-cannot-exclude-themselves.md), and their deposits went on | A statement has a rejected exclusion. Make it again |
-| A respelt copy of a file paid again, [after a salvage](bugs/a-salvage-lets-a-respelt-file-pay-twice.md) or [under a wrong total or batch](bugs/a-file-is-vouched-for-wrongly.md). A file [was mixed with its correction](bugs/a-file-and-its-correction-are-mixed.md), or paid [after a loss of its batch](bugs/a-loss-can-take-a-batchs-keys.md) or [after `books resend` had failed](bugs/a-file-pays-once-a-resend-has-failed.md). Unreleased builds paid [a corrected id](bugs/a-corrected-id-is-paid-again.md) again, and [files that shared no turn](bugs/files-shared-no-turn.md), such as [an excerpt](bugs/a-long-file-takes-few-accounts-turns.md) or [an older command's](bugs/old-and-new-commands-share-no-turn.md) | Compare what each market or batch paid with the total that its maker intended |
+| A respelt copy of a file paid again, [after a salvage](bugs/a-salvage-lets-a-respelt-file-pay-twice.md) or [under a wrong total or batch](bugs/a-file-is-vouched-for-wrongly.md). A file [was mixed with its correction](bugs/a-file-and-its-correction-are-mixed.md), or paid [after a loss of its batch](bugs/a-loss-can-take-a-batchs-keys.md) or [after `books resend` had failed](bugs/a-file-pays-once-a-resend-has-failed.md). Unreleased builds paid [a corrected id](bugs/a-corrected-id-is-paid-again.md) or [a date with a weekday](bugs/a-date-with-a-weekday-is-paid-again.md) again, and [files that shared no turn](bugs/files-shared-no-turn.md), such as [an excerpt](bugs/a-long-file-takes-few-accounts-turns.md) or [an older command's](bugs/old-and-new-commands-share-no-turn.md) | Compare what each market or batch paid with the total that its maker intended |
 | [A line that said `declined` or `withdraw` was deposited](bugs/a-declined-line-is-deposited.md) | Look in the columns `kind` and `outcome` of the files that you have paid |
 | [A file](bugs/a-void-takes-back-a-running-files-payouts.md) or [a single payout](bugs/a-reversed-payout-is-called-accepted.md) was reported as paid although it had been reversed | Run the command again, and it says so |
 | A CSV export that an earlier build had begun [lacked limits' values, exclusions' ends and reversals' payouts](bugs/an-export-drops-what-it-has-no-column-for.md) | Its header has no `payout_request_id`. Export again into a new file |
@@ -33,7 +33,7 @@ Only builds after `88e2db18` that were never released [misjudged a hold](bugs/a-
 | `books check` [called a standing reversal undone, or blamed lost stakes for a lost reversal](bugs/books-check-names-the-wrong-cause.md) | Run it again with `--keys`, and compare that with what you paid by hand |
 | [Resent money passed a limit or an exclusion, or overdrew an account](bugs/resent-money-needs-no-loss.md), with no loss | An export's entries with `resent` set lie outside any hold |
 | [An earlier loss's file ended a later hold](bugs/an-old-file-ends-a-new-hold.md) | Only after two losses, or [two restores of one backup](bugs/a-second-restore-takes-the-old-file.md). Compare the second one's withdrawals and exclusions with your own records |
-| [Winnings that came back after a loss](bugs/a-resent-payout-counts-in-a-later-period.md) let bets past a loss limit | A statement has a payout during the hold that was first paid in an earlier period, or before the limit |
+| [Winnings that came back after a loss](bugs/a-resent-payout-counts-in-a-later-period.md) let bets past a loss limit. In an unreleased build, so did [a reversal after an upgrade](bugs/an-upgraded-holds-reversal-leaves-room.md) | A statement has a payout during the hold that was first paid in an earlier period, or before the limit, or a reversal in a hold that `88e2db18` began |
 | `books resend` [had a paid withdrawal or payout rejected](bugs/resend-has-true-lines-rejected.md), or [refused a corrected payout](bugs/a-rebuilt-payout-blocks-the-one-that-it-corrected.md) | It failed until you took the line out. The ledger lacks that customer's debt |
 | It [ended the hold although a market had paid both sides of a resettling](bugs/a-hold-ends-without-a-reversal.md) | `books check` names an escrow in debt, whose market had closed before the loss |
 | `books check` [took a reversal's debt for lost money](bugs/a-reversals-debt-passes-for-lost-money.md) | You wrote off a debt after a loss, and its statement has a reversal as large |

@@ -151,11 +151,13 @@ These, and all below, are mended.
 - [A cut file paid 25 for 2500, and `okt-1` was paid again as `01-okt`](a-cut-amount-is-paid.md)
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
 - [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
+- [A date with a weekday was paid again](a-date-with-a-weekday-is-paid-again.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [Resent money passed every guard, with no loss](resent-money-needs-no-loss.md)
 - [An earlier loss's file ended a later loss's hold](an-old-file-ends-a-new-hold.md)
 - [A second restore of one backup took the first one's file](a-second-restore-takes-the-old-file.md)
 - [Winnings that came back after a loss made room in a later period](a-resent-payout-counts-in-a-later-period.md)
+- [A reversal in an upgraded hold left its payout's room](an-upgraded-holds-reversal-leaves-room.md)
 - [`books resend` had a withdrawal or a payout that was paid rejected for good](resend-has-true-lines-rejected.md)
 - [The hold ended although a market had paid both sides of a resettling](a-hold-ends-without-a-reversal.md)
 - [A hold misjudged what an earlier loss or an earlier release had left](a-hold-misjudges-an-earlier-loss.md)
@@ -270,6 +272,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [Going back to `88e2db18` broke the rota of deposits](going-back-breaks-the-rota.md)
 - [Payouts spent a full shard's room for resolves](payouts-spend-the-room-for-resolves.md)
 - [The line held writes for longer than their proxy waited](the-line-outlasts-its-proxy.md)
 - [A short burst handed a shard to another token's flood](a-short-burst-hands-a-shard-to-a-flood.md)

@@ -1,6 +1,7 @@
 # A release under a loss limit needs a store
 
 **Open.** No answer is wrong. While neither store answers, a release is undecided if its account has a loss limit, and its bet's debit is in an evicted volume. By default that bet is over 30 days old.
+During a loss's hold, a reversal waits in the same way [for its payout's credit](an-upgraded-holds-reversal-leaves-room.md).
 
 ## How it showed
 

@@ -10,7 +10,7 @@ An entry counts in the period in which it is written. Neither a file's line nor 
 
 ## Fix
 A lost credit was first written after the last entry that its shard kept. So until the hold ends, a payout counts only under a limit that survived, and whose period still holds that entry's time.
-Reversals and undoings go by the same rule, or a wrong payout and its reversal would together use up the limit. The owner writes in the entry which counts leave it out, so replicas need not agree on what they know of the loss.
+Reversals and undoings go by the same rule, or a wrong payout and its reversal would together use up the limit. But each [counts wherever its payout does](an-upgraded-holds-reversal-leaves-room.md). The owner writes in the entry which counts leave it out, so replicas need not agree on what they know of the loss.
 
 | Option | Why not |
 | --- | --- |

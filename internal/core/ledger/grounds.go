@@ -40,7 +40,7 @@ func (l *Ledger) CanDecide(req *schema.Request) bool {
 		if l.draft == nil {
 			return false
 		}
-		_, known := l.draft.recallDebit(req)
+		_, known := l.draft.recallOrigin(req)
 		return known
 	}
 	b := l.bookOf(req.Market)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"strings"
 
@@ -102,15 +103,18 @@ func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Mic
 	rec := stored{Record: a.next(undoing, newest.Amount, now)}
 	if stands {
 		rec.refunds = a.limits.refunding(newest)
-		if stated, known := d.ledger.lastStated.of((*tally)(&newest.Key)); known { // A credit that gave no room takes none away.
-			rec.refunds = stated
+		stated, known := d.ledger.lastStated.of((*tally)(&newest.Key))
+		if !known {
+			stated = counting{}
 		}
+		rec.refunds = cmp.Or(stated.refunds, rec.refunds) // A credit that gave no room takes none away.
+		rec.uncounted = HoldOf(d).uncounted(&rec.Record, originOf(newest, stated.uncounted), a.limits)
 	} else {
 		rec.Record = a.next(req.Key, req.Amount, now)
 		rec.TakeTerms(req)
-		rec.refunds, _ = d.recallDebit(req)
+		stateOrigin(d, req, &rec, a.limits)
 	}
-	rec.Rebuilt, rec.uncounted = true, HoldOf(d).uncounted(&rec.Record, a.limits)
+	rec.Rebuilt = true
 	toward := -a.balance
 	if rec.Tagged == schema.KindRefund || rec.Tagged == schema.KindChargeUndone || rec.IsCredit() {
 		toward = a.balance

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -104,6 +105,32 @@ func TestAPayoutThatComesBackMakesNoRoomUnderALimitFromAfterTheLoss(t *testing.T
 		t.Fatal(err)
 	}
 	if left := r.roomLeft(now); left != [3]int64{100, 100, 2400} {
+		t.Errorf("limits of 100 leave %v", left)
+	}
+}
+
+// A replica of protocol 14 counts every payout, and the upgrade may come before the hold ends.
+func TestAReversalCountsWhereverItsPayoutDid(t *testing.T) {
+	now := at("2027-03-31 12:00:00")
+	r := newReplica()
+	r.want(t, 0, setLimit("m", schema.LossLimit, schema.Monthly, 100), now-40*schema.Day)
+	r.Funds.SetReconciling(true)
+	r.want(t, 0, setLimit("w", schema.LossLimit, schema.Weekly, 100), now)
+	r.credit(t, ledger.Safeguards{Before15: true}, "p", "", 2000, now)
+	r.want(t, 0, setLimit("d", schema.LossLimit, schema.Daily, 100), now)
+	r.credit(t, ledger.Safeguards{}, "q", "", 300, now)
+	for payout, amount := range map[string]int64{"p": 2000, "q": 300} {
+		d, charge := r.BeginDraft(2), chargeOf("reverse-"+payout, amount)
+		charge.BetRequestID = payout
+		if _, err := ledgertest.Prepare(r.Ledger, &charge); err != nil {
+			t.Fatal(err)
+		}
+		d.Decide(&charge, now)
+		if err := r.apply(d.Seal(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if left := r.roomLeft(now); left != [3]int64{100, 100, 100} {
 		t.Errorf("limits of 100 leave %v", left)
 	}
 }

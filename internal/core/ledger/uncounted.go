@@ -10,7 +10,8 @@ import (
 // make no room under a loss limit whose count may have begun after that, or the customer could lose those winnings on top of the limit.
 //
 // So until the hold ends, a payout counts only under the limits that survived, and that are still in the period of that last entry.
-// A reversal and an undoing go by the same rule, so that none takes away room that its payout did not give. The owner
+// A reversal and an undoing go by the same rule, so that none takes away room that its payout did not give. But each counts
+// wherever its origin does, which may have been written under protocol 14, or by an owner that knew more of the loss. The owner
 // states in the entry which counts leave it out, and so a replica that lacks the loss arrives at the same sums.
 
 // periodSet has some of an account's loss limits, by their periods.
@@ -41,7 +42,7 @@ func (l *loss) noteLimits(account string, added periodSet) {
 }
 
 // uncounted returns the counts that an entry is left out of. It takes the limits that the entry meets.
-func (h Hold) uncounted(rec *schema.Record, ls limits) periodSet {
+func (h Hold) uncounted(rec *schema.Record, o origin, ls limits) periodSet {
 	f := &h.draft.ledger.Funds
 	if !h.lasts() || h.draft.safeguards.Before15 || !movesWinnings(rec) {
 		return 0
@@ -51,6 +52,12 @@ func (h Hold) uncounted(rec *schema.Record, ls limits) periodSet {
 	for p := schema.Daily; p <= schema.Monthly; p++ {
 		if p.End(f.loss.lastKept) != p.End(rec.DecidedAt) {
 			sure &^= only(p)
+		}
+	}
+	for i := range ls {
+		l, p := &ls[i], ls[i].period()
+		if l.kind() == schema.LossLimit && !l.isRise() && o.position >= l.from() && p.End(o.time) == p.End(rec.DecidedAt) {
+			sure |= only(p) &^ o.uncounted
 		}
 	}
 	return ls.onLosses() &^ sure
