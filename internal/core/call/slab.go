@@ -39,7 +39,7 @@ type Label struct {
 	Class
 	Token   uint16 // As in Call.
 	Doubted bool   // Likewise.
-	Delayed bool   // They waited in their node's line for longer than a round trip.
+	Delayed bool   // They waited in their node's line for over a round trip, or those before them queued for long beyond it.
 }
 
 // Over returns a slab of valid requests that lie end to end in data, from starts[0] on. It keeps both slices.

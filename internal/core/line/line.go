@@ -122,7 +122,7 @@ func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*cal
 	var held holdings
 	send := func(from *queue, writes int) {
 		for writes > 0 {
-			delayed := from.wait(now) > from.gate.path
+			delayed := from.spare.late || from.wait(now) > from.gate.path
 			slab := from.take(writes)
 			slab.Delayed = delayed
 			slab.Stamp(l.issue(batch{from, now, from.wayOf(slab), slab.Len()}))

@@ -2,7 +2,6 @@ package line
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -437,13 +436,22 @@ func TestALineThatClosesSoonAnswersAllThatWaits(t *testing.T) {
 	wantAll(t, last, usualPath)
 }
 
-func TestOnlyWritesThatWaitedForOverARoundTripLeaveAsDelayed(t *testing.T) {
-	for wait, want := range map[time.Duration]bool{usualPath: false, usualPath + ms: true} {
+func TestWritesLeaveAsDelayedOnlyAfterAWaitInTheLineOrBeyondIt(t *testing.T) {
+	type wait struct {
+		inLine     int
+		answeredAt time.Duration
+		delayed    bool
+	}
+	const late = usualPath + mostQueueing
+	each(t, []wait{{100, usualPath, false}, {100, usualPath + ms, true}, {0, late, false}, {0, late + ms, true}}, func(t *testing.T, w wait) {
 		l := New(1)
 		l.SetWays(func(int) Way { return Way{Owner: 1, Path: usualPath} })
-		for range 2 * unproven {
-			l.Join(&call.Call{Request: schema.Request{Op: schema.Place, Key: schema.Key{Market: "north.m"}}}, call.Label{Class: call.Class{Priority: call.Ordinary}}, false)
+		join := func(bets int) {
+			for range bets {
+				l.Join(&call.Call{Request: schema.Request{Op: schema.Place}}, call.Label{Class: call.Class{Priority: call.Ordinary}}, false)
+			}
 		}
+		join(unproven + w.inLine)
 		var replies []call.Reply
 		for _, slab := range l.Advance(0, nil, nil) {
 			if slab.Delayed {
@@ -453,10 +461,10 @@ func TestOnlyWritesThatWaitedForOverARoundTripLeaveAsDelayed(t *testing.T) {
 				replies = append(replies, call.Reply{Ticket: ref.Ticket()})
 			}
 		}
-		l.Answered(wait, replies)
-		later := l.Advance(wait, nil, nil)
-		if len(later) == 0 || slices.ContainsFunc(later, func(s *call.Slab) bool { return s.Delayed != want }) {
-			t.Errorf("after %v, %d slabs leave, and want all to be delayed: %v", wait, len(later), want)
+		l.Answered(w.answeredAt, replies)
+		join(1)
+		if later := l.Advance(w.answeredAt, nil, nil); later[0].Delayed != w.delayed {
+			t.Errorf("the next slab has %+v", later[0].Label)
 		}
-	}
+	})
 }

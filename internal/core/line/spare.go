@@ -16,6 +16,7 @@ type spare struct {
 	places  places
 	recent  places // Answers, which fade over a horizon.
 	fadedAt time.Duration
+	late    bool // The last answers queued for longer than they may.
 
 	// overloaded is true from when late answers have used up the places of a flood, until the queue has had no line for a horizon.
 	overloaded bool
@@ -31,8 +32,9 @@ func (s *spare) fade(now, horizon time.Duration) {
 func (s *spare) answered(now, horizon, queued time.Duration, writes, final int, floods bool) {
 	s.fade(now, horizon)
 	s.recent += placesOf(final)
+	s.late = queued > mostQueueing
 	switch allowed := queueingIf(s.overloaded); {
-	case queued > mostQueueing:
+	case s.late:
 		s.places = max(s.places-sparePerAnswer*placesOf(writes), 0)
 		s.overloaded = s.overloaded || floods && s.places == 0
 	case queued < allowed:
