@@ -11,13 +11,14 @@ Files waited for the loss's halt to end, and not for its hold. But `sendInOrder`
 
 ## Fix
 `ListHalts` says whether funds are on hold, and files wait for that too. The flag travels between nodes in a field that the answer to a list left unused, so no format changes.
-A ledger of plain accounts may end the halt by hand and stay on hold for good. So payouts wait for the hold only once `books resend` has asked for its turn. Deposits always do, since none is decided until then.
+A ledger of plain accounts may end the halt by hand and stay on hold for good. So payouts to plain accounts wait for the hold only once `books resend` has asked for its turn. A file with a funded account always does.
+At first only deposits always did, and a second independent test ended a funded ledger's halt by hand, and had a correction paid before the lost payout.
 
 To keep the failed run's turn would not do. The mended file has other lines, and so would need `--stopped`, and it may list markets that the first did not.
 Nor would that command's own marks alone: to read that it has finished would need a store from `keep_local` after any loss.
 
 ## Test
-`TestNoFileIsPaidBetweenAResendThatFailedAndItsNextRun`, for funded and plain accounts, and for a market that only the mended file lists. `TestOnlyDepositsWaitForAHoldWhoseHaltWasEndedByHand`.
+`TestNoFileIsPaidBetweenAResendThatFailedAndItsNextRun`, for funded and plain accounts, and for a market that only the mended file lists. `TestOnlyFundedFilesWaitForAHoldWhoseHaltWasEndedByHand`.
 
 ## Cost
 After a failed `books resend`, no file is paid, and `market reverse` and `market resettle` are refused, until one has succeeded.

@@ -18,6 +18,7 @@ type Claim struct {
 	EndsHalt bool
 
 	values bool // It pays into an account under a name that is not text.
+	funded bool // It pays a funded account.
 	digest [10]byte
 }
 
@@ -27,9 +28,10 @@ func (c *Claim) Add(fields ...any) {
 	subtle.XORBytes(c.digest[:], c.digest[:], sum[:])
 }
 
-// Cover takes a line whose twin another batch or command could be paying.
+// Cover takes each line, whose twin another batch or command could be paying.
 func (c *Claim) Cover(p Payment) {
 	c.values = c.values || p.Market == "" && p.mayHaveTwin()
+	c.funded = c.funded || schema.Funded(p.Account)
 }
 
 func digestOf(name string) string {

@@ -112,7 +112,7 @@ func (t *Turn) hasStopped(run string) bool {
 // mayLackPayments comes before the check, which would miss whatever is still to be put back, and before the turn, which books resend needs.
 //
 // That command ends the halt half-way, so only the end of the hold shows that it has finished. A ledger of plain accounts
-// may do without it, and then stays on hold for good. So payouts wait for the hold only once the command has asked for its turn.
+// may do without it, and then stays on hold for good. So payouts to those wait for the hold only once the command has asked for its turn.
 func (t *Turn) mayLackPayments(ctx context.Context, status *client.Status, claim Claim) (bool, error) {
 	now, err := t.client.ReadHalts(ctx)
 	if err != nil {
@@ -121,7 +121,7 @@ func (t *Turn) mayLackPayments(ctx context.Context, status *client.Status, claim
 	halted := slices.ContainsFunc(now.Halts, func(h *client.Halt) bool { return h.Id == t.generation.Halt })
 	if noneAnswered := len(now.Unreachable) == 2*int(status.ShardsPerHome); halted || noneAnswered {
 		return true, nil
-	} else if deposits := claim.Batch != nil; deposits || !now.FundsOnHold {
+	} else if claim.funded || !now.FundsOnHold {
 		return now.FundsOnHold, nil
 	}
 	_, err = t.client.ReadMarket(ctx, client.Read{Market: ResentBatch(t.generation.Id, nil).rota()})

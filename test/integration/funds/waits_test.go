@@ -101,13 +101,16 @@ func TestNoFileIsPaidBetweenAResendThatFailedAndItsNextRun(t *testing.T) {
 	}
 }
 
-func TestOnlyDepositsWaitForAHoldWhoseHaltWasEndedByHand(t *testing.T) {
+func TestOnlyFundedFilesWaitForAHoldWhoseHaltWasEndedByHand(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a salvage")
 	}
 	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
 	b.create("north.m")
 	b.accept(bet("north.m", "plain", "b", 1000))
+	b.create("north.funded")
+	b.accept(client.Deposit{Account: "north.cy", RequestID: "card", Amount: 100})
+	b.accept(bet("north.funded", "north.cy", "b", 100))
 	b.beginLosing()
 	b.salvageAndReconcile()
 	status, err := b.sdk.Status(t.Context())
@@ -115,7 +118,9 @@ func TestOnlyDepositsWaitForAHoldWhoseHaltWasEndedByHand(t *testing.T) {
 	b.command(succeeds, "market reopen --all --halt "+status.Generation.Halt)
 
 	harness.Must(t, b.pay(t.Context(), "payouts", "north.m", []line{{"plain", "win", 100}}, 100, payments.Queueing{}, quietly))
+	wantLossAwaited(t, b.pay(t.Context(), "payouts", "north.funded", []line{{"north.cy", "win", 100}}, 100, payments.Queueing{}, quietly))
 	wantLossAwaited(t, b.depositIn("may", "card", quietly, "north.ana"))
 	b.command(succeeds, "books resend --nothing")
+	harness.Must(t, b.pay(t.Context(), "payouts", "north.funded", []line{{"north.cy", "win", 100}}, 100, payments.Queueing{}, quietly))
 	harness.Must(t, b.depositIn("may", "card", quietly, "north.ana"))
 }
