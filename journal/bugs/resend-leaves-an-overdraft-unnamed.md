@@ -15,4 +15,4 @@ Each shard keeps the debts of its plain escrows, in its checkpoints too, and the
 `TestResendNamesAPlainEscrowThatItOverdraws`, `TestResendNamesACloseUnderTheKeyOfASuspension` and `TestResendLeavesOutAnAbortedRiseThatWasAskedForAgain`.
 
 ## Cost
-A name for each such market, and a lookup for each limit. The check of a backup or a store still adds up only funded escrows. If the limit in force has since risen above the line's, an aborted rise looks like an aborted cut. The command then still stops at that line, for the operator to judge.
+A name for each such market, and a lookup for each limit. A debt from before a checkpoint of `9b7aa57e`, which was never released, is in no list, since its market may have left memory: [look for it by hand](../earlier-builds.md#in-no-release). The check of a backup or a store still adds up only funded escrows. If the limit in force has since risen above the line's, an aborted rise looks like an aborted cut. The command then still stops at that line, for the operator to judge.
