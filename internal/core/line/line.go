@@ -56,7 +56,7 @@ func (b *batch) answered(now time.Duration, writes, final int) {
 	from, g := b.queue, b.queue.gate
 	from.add(0, -writes)
 	// The retry of a decided key never reaches the owner, and so says nothing of its queue. Nor does the wait for an owner.
-	if now-b.leftAt < g.path/2 || g.stopped(now) {
+	if now-b.leftAt < g.leastPath/2 || g.stopped(now) {
 		return
 	}
 	took := now - max(b.leftAt, g.ownedSince)
@@ -247,6 +247,8 @@ type Way struct {
 	OwnedHere bool            // In this node's region.
 	// Path is how long one round trip would take if it met no queue. Zero means that nobody can tell, and changes nothing.
 	Path time.Duration
+	// Least is the same, if no replica that is catching up or being rebuilt holds it up. Zero means Path.
+	Least time.Duration
 }
 
 // SetWays asks for the way to each shard, by its slot.
@@ -263,6 +265,7 @@ func (l *Line) SetWays(wayTo func(slot int) Way) {
 				g.ownedSince = l.now
 			}
 			g.owner, g.ownedHere, g.path = way.Owner, way.OwnedHere, cmp.Or(way.Path, g.path)
+			g.leastPath = cmp.Or(way.Least, way.Path, g.leastPath)
 		}
 	}
 }

@@ -468,3 +468,16 @@ func TestWritesLeaveAsDelayedOnlyAfterAWaitInTheLineOrBeyondIt(t *testing.T) {
 		}
 	})
 }
+
+// The path allows for a region that is being rebuilt to lag, but that region acknowledges entries at once.
+func TestAWindowRegrowsAfterAnOverloadThoughItsWritesTakeAThirdOfThePath(t *testing.T) {
+	const capacity = 150_000
+	m, c := newModel(capacity/30, usualPath), bets(2*capacity).onOneMarket()
+	m.SetWays(func(int) Way { return Way{Owner: 1, Path: 3 * usualPath, Least: usualPath} })
+	m.run(5*time.Second, c)
+	m.capacity = capacity
+	before := m.run(time.Second, c).decided
+	if decided := m.run(time.Second, c).decided - before; decided < capacity*95/100 {
+		t.Errorf("%d were decided in a second, want about %d", decided, capacity)
+	}
+}

@@ -28,6 +28,7 @@ type gate struct {
 
 	owner      topology.NodeID // See Way.
 	ownedHere  bool
+	leastPath  time.Duration
 	ownedSince time.Duration
 }
 

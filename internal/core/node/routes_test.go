@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
@@ -352,5 +353,19 @@ func TestABetThatItsOwnerLeavesToTheNeighbourIsAnsweredOnce(t *testing.T) {
 		if len(owner.replies) != 1 || owner.replies[0].Answer.Code != call.OK {
 			t.Errorf("delayed %v: the answers are %+v", delayed, owner.replies)
 		}
+	}
+}
+
+func TestOnlyARoutesLongerPathAllowsForARegionThatIsBeingRebuilt(t *testing.T) {
+	const standInAfter = 120 * time.Millisecond
+	r := bootNodeRig(t, n3, 1, func(cfg *Config) { cfg.StandInAfter = standInAfter })
+	for id, role := range map[topology.NodeID]shard.Role{n1: shard.Owning, n2: shard.Following, s1: shard.Rebuilding, s2: shard.Rebuilding, w1: shard.Seat} {
+		h := inRole(role)
+		h.vitals.LastSync = time.Millisecond
+		r.beats[id] = h
+	}
+	r.run(time.Second)
+	if route := r.status.Routes[0]; route.Path != standInAfter || route.LeastPath == 0 || route.LeastPath > standInAfter/3 {
+		t.Errorf("its path is %v, and at least %v", route.Path, route.LeastPath)
 	}
 }
