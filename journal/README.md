@@ -30,6 +30,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Funded slabs](funded-slabs.md): where a funded bet's CPU goes, and why bytes saved so little.
 - [Provisional debits](provisional-debits.md): a limited bet waits for the clocks beside its debit, and the funded big day keeps no history of idle accounts.
 - [Doomed bets](doomed-bets.md): a funded bet that is late, or whose market has closed, is rejected with no debit.
+- [The funded fast path](the-funded-fast-path.md): less work behind a backlog, and the designs that were not worth building.
 - [The speed of funds](the-speed-of-funds.md): which bets take one round trip, and what else was tried.
 - [One rule for resent requests](resent-requests.md): the ledger alone judges them, and only a hold excuses any.
 - [Reconciling](reconciling.md): after a loss, shards compare sums of their transfers, and rebuild the missing halves by themselves.
