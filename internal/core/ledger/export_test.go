@@ -24,5 +24,3 @@ func (f *Funds) SetReconciling(on bool) {
 	f.beginLoss()
 	f.reconciling = on
 }
-
-func (l *Ledger) TotalsAreWhole(market string) bool { return l.bookOf(market).totals.whole }
