@@ -155,7 +155,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Streams that were reset](streams-that-were-reset.md): following RFC 9113, and not the library, where callers share a connection.
 - [The cost of a call](cost-of-a-call.md): grpc-go against HTTP/2 of our own, and reading sockets at intervals. [Single calls and old keys](single-calls-and-old-keys.md) has what they cost on the big day, and why each connection keeps its goroutines.
 - [The big day](big-day.md): a load that one machine can offer, and what it showed. [A lean load](a-lean-load.md) replaced its senders.
-- [The big day on separate machines](big-day-on-separate-machines.md): does it hold when each node has its own? [A machine for each node](a-machine-for-each-node.md) asks again, and of more accounts and nodes.
+- [The big day on separate machines](big-day-on-separate-machines.md): does it hold when each node has its own? [A machine for each node](a-machine-for-each-node.md) asks again, and of more accounts and nodes. [The funded day](the-funded-day-on-separate-machines.md) finds how many it needs, and why a rebuild decided less.
 - [Rests](rests.md): fewer turns while CPU is short, and what else ended the big day's collapse.
 - [The start of a surge](the-start-of-a-surge.md): what a stream is promised, and a queue for reads.
 - [The periods of turns](periods-of-turns.md): how a busy loop batches, and what else was tried on it.

@@ -282,6 +282,8 @@ These, and all below, are mended.
 - [A deposit beyond `max_accounts` stayed in doubt](a-deposit-beyond-max-accounts-stays-in-doubt.md)
 - [One `ListMarkets` stopped a shard's owner, and then the next](a-long-list-overfills-a-frame.md)
 - [The line took waiting for work](the-line-takes-waiting-for-work.md)
+- [Copies of relayed calls filled a hot shard's queue](relayed-calls-were-started-again.md)
+- [A window stayed narrow for as long as a region was rebuilt](a-window-stayed-narrow-in-a-rebuild.md)
 - [An exclusion with an end waited behind ordinary calls](a-dated-exclusion-is-not-a-stop.md)
 - [A reader of the feed on a thin link never got a page](a-reader-on-a-thin-link-gets-no-page.md)
 - [A Go reader of the feed never tried the nodes that its file left out](a-reader-never-tries-unlisted-nodes.md)
