@@ -180,7 +180,7 @@ The bugs that are open are the [known issues](../docs/known-issues.md). These ar
 2. **The tests miss more than they should.** Readers of the source found most of [the bugs](bugs/README.md), which every test had passed. [Large searches](searches.md) of the simulator have each found a few violations, and it
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
 3. **Slow things are borne, but that is new,** and several known issues are about them. On starved cores, [one check](third-check.md) waited 16 s, which was never reproduced. A disk that is slow only in bursts has its shards moved back and forth.
-4. **In a burst beyond capacity, bets wait for seconds, and funded ones [for minutes](bugs/a-funded-backlog-is-not-worked-off.md).** At full scale [the big day](where-the-time-goes.md) misses its limits on time, on one machine and [on separate ones](a-machine-for-each-node.md). Single calls at twice their capacity wait over a second to be refused, and moved two shards in one run of four. [What remains](the-start-of-a-surge.md#where-the-rest-of-the-distance-lies).
+4. **In a burst beyond capacity, bets wait for seconds, and funded ones [for over ten](bugs/a-funded-backlog-is-not-worked-off.md).** At full scale [the big day](where-the-time-goes.md) misses its limits on time, on one machine and [on separate ones](a-machine-for-each-node.md). Single calls at twice their capacity wait over a second to be refused, and moved two shards in one run of four. [What remains](the-start-of-a-surge.md#where-the-rest-of-the-distance-lies).
 5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
    (293). So they did in the outside check, in a region's loss at the peak on 12 cores (291). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.

@@ -63,4 +63,4 @@ A wait of over 10 s fails the drill. Ten times is here 4 to 4.8 million writes a
 
 ## What stands in the way
 The profile is flat. Of the nodes' CPU behind a backlog, the loop and its workers take 36%, HTTP/2 13%, old keys 7%, the index 7% and the collector 4%. No single function but the system call has 4%.
-A refused call still loses its place, so the longest wait is as long as the backlog lasts. And [bets that can only be rejected are still debited](bugs/a-funded-backlog-is-not-worked-off.md).
+A refused call still loses its place, so the longest wait is as long as the backlog lasts. And bets that could only be rejected were [still debited](doomed-bets.md).

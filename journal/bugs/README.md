@@ -7,10 +7,11 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A salvage of copied disks takes an earlier salvage's file](a-salvage-of-copies-takes-the-old-file.md)
 - [A loss can take a batch's keys](a-loss-can-take-a-batchs-keys.md)
 - [A folder that an older `backup` began lacks `plain_accounts`](an-older-backup-command-drops-the-safeguards.md)
-- [A backlog of funded bets is not worked off](a-funded-backlog-is-not-worked-off.md)
+- [A funded burst beyond capacity makes bets wait over 10 s](a-funded-backlog-is-not-worked-off.md)
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A rotten piece of a history that was given up holds up a restore](a-rotten-piece-that-was-given-up-holds-up-a-restore.md)
+- [A void runs during a hold whose halt was ended by hand](a-void-runs-during-a-hold.md)
 - [A page of debts never shrinks for a very thin link](a-page-of-debts-never-shrinks.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
 - [A file of deposits to new accounts can need a store](a-file-of-deposits-needs-a-store.md)

@@ -10,6 +10,7 @@ An independent test of files had LibreOffice Calc save such ids as numbers.
 
 ## Fix
 We gave Calc 504 pairings of a weekday with a date or a time, in two locales. It takes one on either side, of a date in digits too. Such names now need the mark, as do the Polish months of `lipca-12`. `sat-12` is still text.
+A second test found `fri2027-03-12-10:30am` and `2027-03-12-10:30amfri`, which now need it too.
 
 ## Test
 `TestNoFileIsReadBothAsItWasWrittenAndAsItWasSaved` and `TestANumberIsHeldAgainstTheNamesThatItMayHaveBeen`.

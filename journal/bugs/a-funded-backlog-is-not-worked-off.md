@@ -1,22 +1,21 @@
-# A backlog of funded bets is not worked off
+# A funded burst beyond capacity makes bets wait over 10 s
 
-**Open.** After a burst that is beyond its capacity, a funded cluster can stay behind for as long as its load lasts. No answer is wrong, and no money is lost.
+**Open.** It is much smaller than it was. No answer is wrong, and no money is lost.
 
 ## How it showed
-`homeward drill big-day --funded --accounts 16000000` had longest waits of 87, 85 and 123 s on one machine of 32 cores, and 126 s on separate ones. [The table](../where-the-time-goes.md#the-funded-day).
+`homeward drill big-day --funded --accounts 16000000` had longest waits of 87, 85 and 123 s at `88e2db18` on one machine of 32 cores, and 126 s on separate ones. After the first bursts it never caught up. [The tables, then and now](../where-the-time-goes.md).
 
-## Cause
-The calm already takes 25 of the 32 cores, so a burst leaves 700,000 bets behind, and only about 30,000 a second are worked off.
-Most of those can only be rejected by then, since their deadline was 5 s and the hot market has closed. Yet each costs more than a bet that is accepted: a debit, the rejection, and a refund.
-While a region catches up or is rebuilt, 77,000 to 110,000 are decided a second, which is no more than the calm brings.
-
-Refused calls that came back twice a second made it worse. [That is mended](../asking-back.md).
-
-## Fix
-Not made. The market's owner could reject such a bet with no debit, as it aborts one for a resolve, and the sweeper would refund any debit of an earlier attempt.
-That changes what the pages promise, since an excluded customer is always told so. It also needs a protocol, a change to the audit and to `books check`, and one to `model/funds.pml`. We have not measured what it would gain.
-
-Even so, a burst would only be served in time if a funded bet cost under half of what it does.
+## Causes
+| Cause | |
+| --- | --- |
+| Half of a backlog was too late, or its market had closed. Each such bet was still debited, rejected and refunded | [Fixed](../doomed-bets.md) |
+| The sweeper asked about every debit that was merely in a queue, and a quarter of bets were sent twice to save a trip | [Fixed](../the-funded-fast-path.md) |
+| Copies of relayed calls were started beside their originals. With one region, the hot owner also did all of its entrance's work. During a rebuild, a narrowed window never grew again | [Fixed](../the-funded-day-on-separate-machines.md) |
+| A burst needs more CPU than this machine has, and one market's loop cannot use a second core | Open |
+| When every shard is slow, [the busiest bears it](the-busiest-shard-bears-an-overload.md): in a burst the hot market gets less than in the calm | Open |
+| A refused single call loses its place, so it waits about 5 s longer than a stream's bet | Open |
+| A bet that becomes late on its way to its account is still debited. That was 1% of the bets in one overloaded run | Open. It needs a second judge of deadlines |
 
 ## Test
-`TestAFundedBetThatIsAlreadyTooLateIsNotDebited` shows the needless debit, and is expected to fail. The backlog itself takes a large machine and seven minutes, so CI does not play it.
+`doomed_test.go`, `sweeper_crowd_test.go` and `one_trip_test.go` in `core/service` count the work for each bet. `TestABetThatBecomesLateOnItsWayToItsAccountIsNotDebited` is expected to fail.
+The backlog itself takes a large machine and seven minutes, so CI does not play it.

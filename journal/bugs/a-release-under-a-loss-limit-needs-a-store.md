@@ -21,6 +21,9 @@ None is built.
 | Search only from the anchor before the count's first entry | It is exact, and would spare most releases while `keep_local` is longer than the limit's period. But an idle account's count moves on only with its next entry, so the search would need the decision's time |
 | Have the market keep the debit's position with its bet | Every funded bet's record would grow, and older ones would lack it |
 
+An independent test of salvages found a worse case, which came with [the fix for reversals in a hold](an-upgraded-holds-reversal-leaves-room.md). A charge that must be rebuilt looks up its credit too. With both stores away and that credit evicted, reconciling does not end, and every funded bet waits for it.
+That fix stays, since without it a bet passes its limit. The second option above would cure both. This case has no test of its own yet, and it may be for good if the payout's volume is lost.
+
 ## Test
 
 `TestAReleaseUnderALossLimitNeedsNoStore`, which is expected to fail. It also shows that the credit is made once a store is back.

@@ -78,9 +78,9 @@ func isValue(name string) bool {
 		switch {
 		case isMonth[word] && !beyondYears.MatchString(name):
 			hasMonth = true
-		case isWeekday[word]:
+		case isWeekday[word], len(word) > 2 && (word[:2] == "am" || word[:2] == "pm") && isWeekday[word[2:]]:
 			hasWeekday = true
-		case ofTime && name[0] <= '9':
+		case ofTime && (name[0] <= '9' || withDay.MatchString(name) && withClock.MatchString(name)):
 		default:
 			return false
 		}

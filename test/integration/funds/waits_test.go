@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
@@ -123,4 +124,28 @@ func TestOnlyFundedFilesWaitForAHoldWhoseHaltWasEndedByHand(t *testing.T) {
 	b.command(succeeds, "books resend --nothing")
 	harness.Must(t, b.pay(t.Context(), "payouts", "north.funded", []line{{"north.cy", "win", 100}}, 100, payments.Queueing{}, quietly))
 	harness.Must(t, b.depositIn("may", "card", quietly, "north.ana"))
+}
+
+func TestAFundedMarketsVoidWaitsForAHoldWhoseHaltWasEndedByHand(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	known := knownissue.Open(t, "a-void-runs-during-a-hold")
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.create("north.funded")
+	b.accept(client.Deposit{Account: "north.cy", RequestID: "card", Amount: 100})
+	b.accept(bet("north.funded", "north.cy", "b", 100))
+	b.command(succeeds, "market close north.funded")
+	b.beginLosing()
+	b.salvageAndReconcile()
+	status, err := b.sdk.Status(t.Context())
+	harness.Must(t, err)
+	b.command(succeeds, "market reopen --all --halt "+status.Generation.Halt)
+
+	_, err = payments.Void(t.Context(), b.sdk, "north.funded", 0, payments.Queueing{}, quietly, func() error { return nil })
+	if err == nil {
+		known.Miss(true, "the void ran before what was lost had been put back")
+		return
+	}
+	wantLossAwaited(t, err)
 }
