@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -233,6 +234,37 @@ func TestOneNodeLeadsToTheRest(t *testing.T) {
 	_, err = surveyor.Permit(t.Context(), Recovery{Told: s.Nodes[1:2]})
 	if err == nil || !strings.Contains(err.Error(), "south-1: failed_precondition: north-1 is heard") {
 		t.Errorf("a refusal became %v", err)
+	}
+}
+
+// slowNode lets its first few permissions run out of time.
+type slowNode struct {
+	fakeNode
+	late *atomic.Int32
+}
+
+func (n slowNode) Recover(context.Context, *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
+	if n.late.Add(-1) >= 0 {
+		return nil, connect.NewError(connect.CodeDeadlineExceeded, nil)
+	}
+	return connect.NewResponse(&pb.RecoverResponse{}), nil
+}
+
+func TestANodeThatIsSlowToAgreeIsAskedAgain(t *testing.T) {
+	node := slowNode{fakeNode{&pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}}}}, new(atomic.Int32)}
+	_, handler := homewardv1connect.NewClusterServiceHandler(node)
+	server := httptest.NewTLSServer(handler)
+	defer server.Close()
+	surveyor := surveyorOf(client.Node{URL: server.URL})
+	s, err := surveyor.Take(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for late, agrees := range map[int32]bool{permitAttempts - 1: true, permitAttempts: false} {
+		node.late.Store(late)
+		if _, err := surveyor.Permit(t.Context(), Recovery{Told: s.Nodes[:1]}); (err == nil) != agrees {
+			t.Errorf("after %d time-outs: %v", late, err)
+		}
 	}
 }
 

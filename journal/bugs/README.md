@@ -686,6 +686,7 @@ These, and all below, are mended.
 - [`status` advised `recover` for ever, beside a node that a lost generation had given up](status-misses-a-generation-that-has-gone.md)
 - [`status` advised a salvage that refused for want of a second site](status-advises-a-salvage-on-one-site.md)
 - [A replaced founder that comes back empty asks for a needless recovery](a-replaced-founder-asks-for-a-recovery.md)
+- [`recover` failed for a node that was slow to agree](recover-fails-for-a-slow-node.md)
 
 ## Checks
 - [`status` goes on advising a salvage, to the simulator's operator](status-advises-a-salvage-for-ever.md)
