@@ -1,7 +1,7 @@
 # The funded day on separate machines
 
-2027-01-10. **Four machines of 8 cores a region kept the funded day's 10 s in one run of two, and so did six. Eight kept it in both. The hot market's owner sets the limit, so which machine that is matters more than how many there are.**
-Every run missed the day's other limits, and the drill called each void.
+2027-01-10. **Four machines of 8 cores a region kept the funded day's 10 s in one run of two, and so did six. Eight kept it in both, and three did not in their one. The hot market's owner sets the limit, so which machine that is matters more than how many there are.**
+Every run missed the day's other limits, and the drill called each audited one void.
 
 ## The questions
 One machine of 32 cores [cannot carry the funded day](where-the-time-goes.md#the-funded-day): its calm takes 25 of them. So it cannot say either of these.
@@ -19,7 +19,7 @@ A loss was `SIGKILL`, of North at 32.5 s and of South at 82.5 s, whose disks wer
 - Three more runs never began, since the accounts were not open by `--start`. That takes 65 to 165 s.
 
 ## The last runs
-They followed each other on one set of VMs, the better half of those that we were dealt. Each smaller cluster kept the ones that had lost least to their hosts. Each audit passed, and nothing was left undecided. Times are in seconds.
+They followed each other on one set of VMs, the better half of those that we were dealt. Each smaller cluster kept the ones that had lost least to their hosts. Each finished audit passed, with nothing left undecided. Times are in seconds.
 
 | Nodes a region | Build | Cores stolen | Longest wait | p99.9 | Accepted | µs a bet | Longest in the first burst; after North's return; at South's loss; in the rebuild |
 | ---: | --- | ---: | ---: | ---: | ---: | ---: | --- |
@@ -27,6 +27,7 @@ They followed each other on one set of VMs, the better half of those that we wer
 | 8 | `9517dc22` | 10.1 | 6.9 | 6.4 | 91% | 204 | 5.3; 6.9; 6.8; 4.9 |
 | 6 | `9517dc22` | 9.4 | 8.1 | 7.6 | 91% | 181 | 6.5; 8.1; 8.0; 3.4 |
 | 4 | `9517dc22` | 3.6 | 7.2 | 5.8 | 92% | 143 | 2.1; 4.4; 7.0; 7.2 |
+| 3 | `9517dc22`, whose audit we cut short | 3.9 | **20.5** | | | | 8.5; 5.3; 20.5; 20.4 |
 
 Runs 6 to 8 below had nearly the same code, on other VMs: 7.1 s on eight, **11.2** on six and **14.5** on four. So four leave nothing to spare for a slow machine, and eight may.
 
