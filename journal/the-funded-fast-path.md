@@ -1,6 +1,6 @@
 # The funded fast path
 
-2027-01-10. **It stands.** With [doomed bets](doomed-bets.md) and [the fixes found on separate machines](the-funded-day-on-separate-machines.md), it lets a funded cluster work off each burst. [The figures](where-the-time-goes.md).
+2027-01-10. **It stands.** With [doomed bets](doomed-bets.md) and [the fixes found on separate machines](the-funded-day-on-separate-machines.md), it lets a funded cluster on a quiet host work off each burst. [The figures](where-the-time-goes.md).
 
 - **Decision.** Keep the design, and stop the work that a backlog makes for itself. Then take the funded bet's steps in groups, in memory that is made once a turn.
 - **The number.** On top of doomed bets, two quiet bursts were decided at 142,000 and 133,000 a second, against 126,000 and 123,000. The calm's p99.9 fell from 254 and 303 ms to 221 and 222.

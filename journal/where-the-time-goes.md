@@ -1,8 +1,75 @@
 # Where the time goes
 
-2027-01-10. **The plain big day is near its limits on a quiet host, and the funded one is far beyond what this machine can carry.** The newest runs come first.
+2027-01-10. **The plain big day is near its limits on a quiet host. The funded one now works off each burst there, but waits 15 to 16 s, and still collapses on a host that steals.** The newest runs come first.
 
-## The last runs
+## The funded day, with its fast path
+All are on one VM of 32 cores, with defaults, and every audit passed. [Doomed bets](doomed-bets.md), [the fast path](the-funded-fast-path.md) and [the fixes from separate machines](the-funded-day-on-separate-machines.md) say what each change gained.
+
+`homeward drill big-day --funded --accounts 16000000`. At full size **`88e2db18` did not take turns with these:** its three runs are [below](#the-runs-of-88e2db18).
+
+| Build, and what the host stole | p50 | p99.9 | Longest, s | Accepted | µs a bet | Open at 31, 79 and 109 s, thousands | Undecided at the end |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | ---: |
+| `537fbaef`, none | 265 | 12,714 | 15.0 | 84% | 143 | 18, 16, 26 | 0 |
+| `de2e9da7`, none | 290 | 14,033 | 16.0 | 85% | 142 | 24, 20, 61 | 0 |
+| `de2e9da7`, none | 274 | 13,820 | 16.2 | 84% | 142 | 18, 17, 70 | 0 |
+| `1c3d2459`, 7% | 844 | 54,297 | 63.2 | 65% | 157 | 18, 634, 887 | 0 |
+| `309ff1d2`, 4% | 18,366 | 102,695 | 110.7 | 39% | 207 | 1,210, 2,963, 5,964 | 2,449,152 |
+| That with wider windows for funded bets, 3% | 500 | 54,559 | 70.1 | 77% | 181 | 19, 27, 798 | 660,790 |
+| `--scale 0.5`: `88e2db18` | 129 | 4,159 | 5.3 | 97% | 207 | 5, 5, 5 | 0 |
+| `537fbaef`; `de2e9da7` | 137; 133 | 710; 636 | 1.0; 0.9 | 99% | 219; 211 | 6, 6, 5; 5, 5, 6 | 0 |
+| `de2e9da7` on 29 cores, twice | 129; 130 | 806; 811 | 1.1; 1.1 | 99% | 184 | 5, 5, 6 | 0 |
+
+About 18,000 are open in the calm, and 5,000 at half size. The run of `309ff1d2` was the first on its VM, and was behind before its first burst. We did not separate that from its steal. The runs of `de2e9da7` came after 80 GB had been touched once.
+
+### Phase by phase
+Thousands decided a second, of the 100 that the calm offers and the 250 of a burst. Before is [the earlier table](#the-funded-day), and after is the range over each 2 s of the two full days of `de2e9da7`.
+
+| Phase, s | Before | After | Open at its end, before and after |
+| --- | ---: | ---: | ---: |
+| Burst, 20 to 26 | 126 | 138 to 171 | 663, and about 520 at 25 s |
+| 26 to 32 | 130 | 95 to 280 | 456, and 18 to 24 |
+| North catches up, 42 to 50 | 77 | **85** to 104 | 270, and 19 to 70 |
+| Burst, 50 to 56 | 87 | 109 to 164 | 1,125, and about 670 at 55 s |
+| South is wiped in a burst, 80 to 86 | 90 | 120 to 166 | 1,120, and about 590 at 85 s |
+| It rebuilds, 94 to 110 | 84 | **86** to 110 | 693, and 61 to 70 |
+| Burst, 110 to 116 | 92 | **89** to 118 | 1,168, and about 790 at 115 s |
+
+So decisions still fall below the calm's rate for a few seconds of a catch-up or a rebuild.
+
+### By stage
+µs of CPU for each bet, in three profiles of 15 s of the calm, taken in turn. That is `drill one-burst --funded --accounts 2000000 --duration 15s --fault-at 14900ms --outage 10ms --profiles DIR`. The least is an estimate for this design.
+
+| Stage | `88e2db18` | `de2e9da7` | Least |
+| --- | ---: | ---: | ---: |
+| Starting, debiting, deciding, answering, sweeping | 32.3 to 33.2 | 29.6 to 30.0 | 15 |
+| Applying | 19.9 to 20.4 | 20.4 to 20.7 | 12 |
+| Index and volumes | 11.5 to 12.0 | 10.2 to 10.6 | 5 |
+| Frames, Raft, scheduling | 44.8 to 47.1 | 46.9 to 47.4 | 30 |
+| API and reads | 36.3 to 38.4 | 35.4 to 36.7 | 38 |
+| Old keys | 8.8 to 9.6 | 7.7 to 8.4 | 9 |
+| Log and collector | 10.3 to 10.8 | 9.6 to 10.0 | 8 |
+| **All** | **166 to 169** | **160 to 164** | **117** |
+| On the loops and their workers | 80 to 81 | 78 to 80 | |
+| The wait: p50; p99.9, ms | 156 to 176; 327 to 414 | 145 to 152; 262 to 464 | 71 |
+
+**The calm's cost fell by only 4%.** We take it that a loop with time to spare takes more turns, as [before](funded-slabs.md#where-the-time-goes). The day's 142 µs is lower because its bursts are batched, and a sixth of its bets are rejected unpaid.
+
+### What stands in the way
+- **CPU, for a burst.** In `drill one-burst` the nodes get about 18.5 cores then, and the load and the relay 8. Every node uses 2.0 to 2.5 of its 4 threads, the hot owner included. At about 117 µs a bet, 250,000 would need 29.
+- **The hot market bears it.** In the last three bursts of `537fbaef` it got 17,000 to 30,000 decisions a second, where the calm gives it 50,000. Its line shows a flood, so its window narrows, while all answers are late for want of cores. Wider windows were not kept: their one run was on a host that stole, and [many entrances' windows add up](the-funded-day-on-separate-machines.md#what-stands-in-the-way).
+- **The last were last because they were refused.** In that run the hot market's single calls waited up to 15 s, and its streams' bets 10.
+- **Behind a deep backlog, single calls [stop altogether](bugs/a-funded-backlog-is-not-worked-off.md#causes).** That is what left requests undecided.
+
+### The peak and the plain day, beside `88e2db18`
+Each cell is p50, p99.9 and µs of CPU, in turn. The peaks last 15 s, and are of `1c3d2459`. The funded one has deadlines and a million accounts. Brackets mark over 5% stolen.
+
+| | `88e2db18` | Now |
+| --- | --- | --- |
+| Plain peak | 43, 57, 60; 42, 52, 56; 42, 53, 56 | 42, 53, 57; 42, 55, 56; (46, 62, 64) |
+| Funded peak | 100, 158, 99; 98, 143, 94; (112, 191, 130) | 101, 147, 84; (130, 233, 118); (113, 177, 119) |
+| Plain day, one run each, at `de2e9da7` | 101, 550, 99 | 101, 501, 94 |
+
+## The runs of `88e2db18`
 `homeward drill big-day --strict` at `90fadcd9`, plain and then with `--funded --accounts 16000000`, three times in turn. Each was audited, and no answer was wrong. [The columns and the least](#method) are as below.
 
 | Run | p50 | p99.9 | Worst calm 10 s | With a burst or rebuild | First loss | In a burst | Slowest close | Longest, s | µs a bet | Rejected | Undecided at the end |

@@ -14,6 +14,7 @@
 | A burst needs more CPU than this machine has, and one market's loop cannot use a second core | Open |
 | When every shard is slow, [the busiest bears it](the-busiest-shard-bears-an-overload.md): in a burst the hot market gets less than in the calm | Open |
 | A refused single call loses its place, so it waits about 5 s longer than a stream's bet | Open |
+| Behind a backlog of over a million, single calls stopped altogether for half a minute or more, even once the load had ended. Each sender had 200,000 open. They seem to run out of their 3 s before a node reads them, and are sent again | Open, and not traced. It may be the load's own queue |
 | A bet that becomes late on its way to its account is still debited. That was 1% of the bets in one overloaded run | Open. It needs a second judge of deadlines |
 
 ## Test
